@@ -20,6 +20,7 @@ var layers = [][]string{
 	{"core/storage/packs", "core/storage/rowfile"},
 	{"core/state/table", "core/state/quota", "core/state/logclock"},
 	{"core/state/parts"},
+	{"core/state/cursors", "core/state/topics"},
 	{"core/raft", "core/state", "core/write/proxy", "core/write/frameref"},
 	{"core/storage/store"},
 	{"core/storage/scrub", "core/storage/coldrows"},

@@ -127,7 +127,7 @@ func (c *Cleaner) tell(to wire.NodeID, body wire.Body) {
 
 // Advance does what is due. The state must have applied everything that is committed.
 func (c *Cleaner) Advance(now time.Duration) {
-	if c.now = now; c.State.Cleaning.LastRemoval == 0 && !c.State.HasCompactedTopics() {
+	if c.now = now; c.State.Cleaning.LastRemoval == 0 && !c.State.Topics.HasCompacted() {
 		return
 	}
 	c.lead()

@@ -41,7 +41,7 @@ func (m *compaction) advance(c *Cleaner) {
 		case rebased:
 			c.Board.Trace(notice.StreamCompacted)
 		case underWay:
-			if !m.terms.Compacts || m.terms == c.State.Policy(topic).Compaction {
+			if !m.terms.Compacts || m.terms == c.State.Topics.Policy(topic).Compaction {
 				return
 			}
 		}
@@ -53,7 +53,7 @@ func (m *compaction) advance(c *Cleaner) {
 		m.checkBases(c)
 	case awaited != "":
 		m.begin(c, awaited, topicconfig.Policy{})
-	case c.now >= m.resumeAt && c.State.HasCompactedTopics():
+	case c.now >= m.resumeAt && c.State.Topics.HasCompacted():
 		m.sweep(c)
 	}
 }
@@ -61,7 +61,7 @@ func (m *compaction) advance(c *Cleaner) {
 func (m *compaction) sweep(c *Cleaner) {
 	m.resumeAt = c.now + slicePause
 	for rows := 0; rows < sliceRows; rows++ {
-		name, partitions, policy, found := c.State.PolicyAt(m.slot)
+		name, partitions, policy, found := c.State.Topics.PolicyAt(m.slot)
 		if !found {
 			m.slot, m.resumeAt = 0, c.now+c.config.period()
 			return

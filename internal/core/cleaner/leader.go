@@ -84,7 +84,7 @@ func (c *Cleaner) Propose(planner *state.Planner, propose func(*wire.Pack)) bool
 		pack.Began = (c.Node.Log().Last().End.Segment() + wire.Segment(c.config.TaintedSegments)).Start()
 	}
 	if topic, _, isPartition := wire.StreamPartition(pack.Stream); isPartition {
-		pack.Owner = state.OwnerOf(planner, topic)
+		pack.Owner = planner.Topics().OwnerOf(topic)
 	}
 	propose(&pack)
 	l.proposedTo = c.Node.Log().Last().End
@@ -106,5 +106,5 @@ func (c *Cleaner) admits(pack *wire.Pack, planner *state.Planner) bool {
 		return !c.config.HasArchive && c.State.ArchiveID == 0 || c.State.Archived > cut && c.Disk.ClearToDelete(cut)
 	}
 	topic, _, _ := wire.StreamPartition(pack.Stream)
-	return !pack.Rebase.Terms.Compacts || pack.Rebase.Terms == state.PolicyOf(planner, topic).Compaction
+	return !pack.Rebase.Terms.Compacts || pack.Rebase.Terms == planner.Topics().Policy(topic).Compaction
 }

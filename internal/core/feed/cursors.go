@@ -8,13 +8,13 @@ const cursorWork = 2
 // describeCursors takes one step, so that a group's cursors are from one instant.
 func (b *catalogBuilder) describeCursors() (work int) {
 	for _, name := range b.request.Cursors {
-		b.catalog.Cursors = append(b.catalog.Cursors, b.state.Cursor(name))
+		b.catalog.Cursors = append(b.catalog.Cursors, b.state.Cursors.Get(name))
 	}
 	return cursorWork * len(b.request.Cursors)
 }
 
 func (b *catalogBuilder) listCursor() (work int) {
-	cursor, found := b.state.CursorAt(b.slot)
+	cursor, found := b.state.Cursors.At(b.slot)
 	if !found || b.endPageIfFull() {
 		b.cursorsDone = true
 		return 0

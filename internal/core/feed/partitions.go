@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tideline/internal/core/state"
+	"tideline/internal/core/state/topics"
 	"tideline/internal/core/wire"
 )
 
@@ -42,13 +43,13 @@ func (f *Feed) trackTopics(r *read) *wire.Result {
 		}
 		switch partitions := f.state.Partitions(topic); {
 		case s.addressing == wire.AsBareName && partitions > 1:
-			return state.RefuseBareName(topic, partitions)
+			return topics.RefuseBareName(topic, partitions)
 		case s.addressing == wire.AsBareName:
 		case partitions == 0 && r.until == wire.Forever: // A consumer may start before its producer.
 		case partitions == 0:
 			return &wire.Result{Code: wire.NoTopic, Detail: fmt.Sprintf("there is no topic %q", topic)}
 		case partition >= partitions:
-			return state.RefusePartition(topic, partition)
+			return topics.RefusePartition(topic, partition)
 		case s.addressing == wire.AsTopic:
 			for ; s.lastPartition+1 < partitions && len(added) <= wire.MaxStreamsPerRead; s.lastPartition++ {
 				added = append(added, wire.Address{Name: wire.PartitionStream(topic, s.lastPartition+1)})
@@ -66,7 +67,7 @@ func formerPartitions(log *state.State, s *subscription) (streams []string) {
 	if s.addressing != wire.AsTopic || !log.Knows(s.stream) {
 		return nil
 	}
-	for partition := max(log.Partitions(s.stream), 1); partition < len(state.FormerEnds(log, s.stream)); partition++ {
+	for partition := max(log.Partitions(s.stream), 1); partition < len(log.Topics.Get(s.stream).Starts); partition++ {
 		streams = append(streams, wire.PartitionStream(s.stream, partition))
 	}
 	return streams

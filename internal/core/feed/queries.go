@@ -3,7 +3,6 @@ package feed
 import (
 	"time"
 
-	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
 )
 
@@ -57,7 +56,7 @@ func (f *Feed) End(reader *Reader, request *wire.EndRequest) {
 			end.Partitions = append(end.Partitions, uint32(f.state.Partitions(stream)))
 		}
 		if len(request.Streams) == 1 {
-			end.Former = state.FormerEnds(f.state, request.Streams[0])
+			end.Former = f.state.Topics.Get(request.Streams[0]).Starts
 		}
 		return len(request.Streams), end
 	}

@@ -61,8 +61,6 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 		decision = r.writes.planner.Group(request, hasRoom || !beyondShare && r.reserveAdmits(&request.ChangeGroup, frameBytes))
 	case *wire.ShardsRequest:
 		decision = r.writes.planner.GroupShards().Decide(request, hasRoom || r.fitsOpenSegment(&request.Deal, frameBytes, r.config.Limits.SegmentBytes*7/8))
-	case *wire.CursorRequest:
-		decision = r.writes.planner.Cursors(request, r.now, hasRoom)
 	case *wire.TxnRequest:
 		txns := r.writes.planner.Txns()
 		decision = txns.Decide(request, hasRoom || txns.FreesRecords(request) && reserveAdmitsAborts(r, frameBytes+request.Size()))
@@ -78,6 +76,8 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 		}
 		r.handOver(w, request)
 		return
+	default:
+		decision = r.writes.planner.Decide(request, r.now, hasRoom)
 	}
 	if ticket != nil {
 		r.writes.planner.Tickets().Conclude(write, ticket, &decision)

@@ -67,7 +67,7 @@ func (k *Keeper) readClocks(now time.Duration) {
 	if c.poll != nil && (len(c.poll.awaited) == 0 || now >= c.askedAt+period) {
 		k.closePoll()
 	}
-	goesByTime := k.State.HasExpiringTopics() || k.State.HasCompactedTopics() || k.LeastAge() > 0 || len(k.State.ArchiveTerms) > 0
+	goesByTime := k.State.Topics.HasExpiring() || k.State.Topics.HasCompacted() || k.LeastAge() > 0 || len(k.State.ArchiveTerms) > 0
 	if c.asked == (moment{}) {
 		c.asked = k.moment
 	}

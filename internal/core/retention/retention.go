@@ -88,7 +88,7 @@ func (k *Keeper) Advance(now time.Duration) {
 		k.calendar = calendar{schedule: k.calendar.schedule}
 	}
 	k.readClocks(now)
-	if s := k.sweep; k.State.HasExpiringTopics() && now >= s.resumeAt && !s.surveying && len(s.trims) == 0 {
+	if s := k.sweep; k.State.Topics.HasExpiring() && now >= s.resumeAt && !s.surveying && len(s.trims) == 0 {
 		k.startSurveys(now, k.nextSlice(now))
 	}
 }
@@ -126,7 +126,7 @@ func (k *Keeper) nextSlice(now time.Duration) (surveys []*survey) {
 	s := k.sweep
 	s.resumeAt = now + slicePause
 	for rows := 0; rows < sliceRows; rows++ {
-		name, partitions, policy, found := k.State.PolicyAt(s.slot)
+		name, partitions, policy, found := k.State.Topics.PolicyAt(s.slot)
 		if !found {
 			s.slot, s.resumeAt = 0, now+period
 			break

@@ -3,7 +3,6 @@ package state
 import (
 	"tideline/internal/core/state/quota"
 	"tideline/internal/core/storage/packs"
-	"tideline/internal/core/topicconfig"
 	"tideline/internal/core/wire"
 )
 
@@ -60,22 +59,5 @@ func applyPack(s *State, pack *wire.Pack, frame wire.Frame) {
 		noteRemoval(s, frame.Address())
 	}
 	name, _, _ := wire.StreamPartition(pack.Stream)
-	s.accounts.Charge(s.topics.Get(name).account, charge)
-}
-
-// Policy is a topic's.
-func (s *State) Policy(topic string) topicconfig.Policy {
-	if stored := s.topics.Get(topic); stored != nil {
-		return stored.policy
-	}
-	return topicconfig.PolicyOf(nil)
-}
-
-// PolicyOf is a topic's, as it will be once all that a planner has planned is applied.
-func PolicyOf(p *Planner, topic string) topicconfig.Policy { return p.policy(topic) }
-
-// OwnerOf is the user who is charged for a topic.
-func OwnerOf(p *Planner, topic string) string {
-	_, user, _ := p.topicRow(topic)
-	return user
+	s.accounts.Charge(s.Topics.AccountOf(name), charge)
 }

@@ -14,11 +14,7 @@ func (s *Snapshot) EncodeCanonical() []byte {
 		sorted.Sizes = Sizes{}
 	}
 	sorted.Hashes.Recent = nil
-	sorted.clients.ByName = true
-	sorted.producers.ByName = true
-	sorted.groups.ByName = true
-	sorted.cursors.ByName = true
-	sorted.txns.ByName = true
+	sorted.isCanonical = true
 	return sorted.Encode()
 }
 

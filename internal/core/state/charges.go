@@ -5,22 +5,12 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// A row is charged for its name and for about what the rest of it takes in a snapshot once it is in steady use. So a row
-// is paid for when it is made, and using it is never refused.
 const (
-	streamRowBytes          = 48
-	clientRowBytes          = 64
-	producerRowBytes        = 96
-	topicRowBytes           = 16
-	expiredStreamBytes      = 32
-	partitionBytes          = 8
-	groupRowBytes           = 16
-	committedOffsetRowBytes = 32
+	clientRowBytes     = 64
+	producerRowBytes   = 96
+	expiredStreamBytes = 32
+	groupRowBytes      = 16
 )
-
-func streamCharge(name string) quota.Usage {
-	return quota.Usage{quota.StreamCount: 1, quota.StreamBytes: streamRowBytes + int64(len(name))}
-}
 
 func clientCharge(id string) quota.Usage {
 	charge := quota.Usage{quota.ClientCount: 1, quota.StateBytes: clientRowBytes + int64(len(id))}
@@ -36,18 +26,8 @@ func producerCharge(key string) quota.Usage {
 	return quota.Usage{quota.ProducerCount: 1, quota.StateBytes: size, quota.ExpirableBytes: size}
 }
 
-// topicCharge covers a start for each partition, so that to trim or delete a topic costs nothing more.
-func topicCharge(name string, topic wire.Topic) quota.Usage {
-	starts := max(len(topic.Starts), int(topic.Partitions))
-	return quota.Usage{quota.PartitionCount: int64(topic.Partitions), quota.StateBytes: int64(topicRowBytes + len(name) + partitionBytes*starts + topic.Settings.Size())}
-}
-
-func groupDataCharge(bytes int) quota.Usage {
-	return quota.Usage{quota.GroupBytes: int64(bytes), quota.StateBytes: int64(bytes)}
-}
-
 func emptyGroupCharge(name string) quota.Usage {
-	charge := groupDataCharge(groupRowBytes + len(name))
+	charge := quota.GroupData(groupRowBytes + len(name))
 	charge[quota.GroupCount] = 1
 	return charge
 }
@@ -57,7 +37,7 @@ func committedOffsetCharge(committedOffset wire.CommittedOffset) quota.Usage {
 	if committedOffset.IsEmpty() {
 		return quota.Usage{}
 	}
-	charge := groupDataCharge(committedOffsetRowBytes + len(committedOffset.Topic) + len(committedOffset.Note))
+	charge := quota.GroupData(quota.OffsetRowBytes + len(committedOffset.Topic) + len(committedOffset.Note))
 	charge[quota.OffsetCount] = 1
 	return charge
 }

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
@@ -190,8 +191,8 @@ func (c ColdPlan) withTopic(name string, visit func(string)) {
 
 // unpinnedPartitions visits those that a topic is planned or asked to have, and has not got in the state.
 func (c ColdPlan) unpinnedPartitions(name string, asked uint32, visit func(string)) {
-	planned, _, _ := c.topicRow(name)
-	for partition := c.state.storedTopic(name).Partitions; partition < max(asked, planned.Partitions); partition++ {
+	planned, _, _ := c.topics.Row(name)
+	for partition := c.state.Topics.Get(name).Partitions; partition < max(asked, planned.Partitions); partition++ {
 		visit(wire.PartitionStream(name, int(partition)))
 	}
 }
@@ -252,10 +253,10 @@ func (c ColdPlan) beginUsual(stream table.Key) *wire.Offset {
 	if value, isFetched := rows.fetched.get(stream); value != nil || !isFetched && len(rows.Cold.Runs) > 0 {
 		return nil
 	}
-	if len(c.topics) > 0 || newcomers.Get(stream.Hash, stream.Name) != nil || rows.inMemory(stream) || c.isCrowded() {
+	if c.topics.MayChange() || newcomers.Get(stream.Hash, stream.Name) != nil || rows.inMemory(stream) || c.isCrowded() {
 		return nil
 	}
-	charge := streamCharge(stream.Name)
+	charge := quota.StreamCharge(stream.Name)
 	if charge.Add(c.order.charge); c.budget.Check(c.order.user, charge) != nil {
 		return nil
 	}

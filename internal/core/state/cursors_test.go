@@ -22,12 +22,12 @@ func TestClaimsSettleOnEvenSharesAfterWorkersComeAndGo(t *testing.T) {
 				now, changed = now+lease/4, false
 				for worker := range workers {
 					claim := wire.Cursor{Name: "g", Shards: uint8(shards), Worker: fmt.Sprint(worker), Lease: lease}
-					changed = p.Cursors(&wire.CursorRequest{Action: wire.ClaimShards, Cursor: claim}, now, true).Command != nil || changed
+					changed = p.Decide(&wire.CursorRequest{Action: wire.ClaimShards, Cursor: claim}, now, true).Command != nil || changed
 				}
 			}
 			held := map[string]int{}
 			for _, name := range wire.ShardCursors("g", shards) {
-				held[p.liveHolder(p.cursor(name), "", now)]++
+				held[p.cursors.LiveHolder(p.cursors.Cursor(name), "", now)]++
 			}
 			counts := slices.Collect(maps.Values(held))
 			if changed || held[""] > 0 || len(held) != min(workers, shards) || slices.Max(counts) > slices.Min(counts)+1 {
@@ -53,12 +53,12 @@ func TestCursorsCountTowardTheQuotaOfOffsets(t *testing.T) {
 		{wire.ClaimShards, wire.Cursor{Name: "g", Shards: 2, Worker: "w", Lease: time.Second}, wire.OverQuota},
 		{wire.SetCursor, wire.Cursor{Name: "b"}, wire.OK},
 	} {
-		decision := p.Cursors(&wire.CursorRequest{Action: step.action, Cursor: step.cursor, Owner: "u"}, 0, true)
+		decision := p.Decide(&wire.CursorRequest{Action: step.action, Cursor: step.cursor, Owner: "u"}, 0, true)
 		if decision.Result.Code != step.want {
 			t.Fatalf("step %d got %+v", i, decision.Result)
 		}
 		if command, changes := decision.Command.(*wire.ChangeCursors); changes {
-			s.changeCursors(command)
+			s.applyHousekeeping(nil, command)
 			p.Settle(command)
 		}
 	}
@@ -67,15 +67,15 @@ func TestCursorsCountTowardTheQuotaOfOffsets(t *testing.T) {
 func TestOneAppendBindsAGroupsShardsToTheSameStreams(t *testing.T) {
 	p := NewPlanner(New(wire.Membership{}), 1, PlanLimits{}, new(notice.Board))
 	for _, group := range []string{"g", "h"} {
-		p.Cursors(&wire.CursorRequest{Action: wire.ClaimShards, Cursor: wire.Cursor{Name: group, Shards: 2, Worker: "w", Lease: time.Second}}, 0, true)
+		p.Decide(&wire.CursorRequest{Action: wire.ClaimShards, Cursor: wire.Cursor{Name: group, Shards: 2, Worker: "w", Lease: time.Second}}, 0, true)
 	}
 	move := func(name string, selection wire.Selection) wire.Move {
-		return wire.Move{Cursor: name, Generation: p.cursor(name).Generation, Selection: selection}
+		return wire.Move{Cursor: name, Generation: p.cursors.Cursor(name).Generation, Selection: selection}
 	}
 	for second, isRefused := range map[wire.Move]bool{
 		move("g#1", 2): true, move("g#1", 1): false, move("g#1", 0): true, move("g#1", wire.AnySelection): false, move("h#1", 2): false,
 	} {
-		if refusal := p.checkMoves([]wire.Move{move("g#0", 1), second}); (refusal != nil) != isRefused {
+		if refusal := p.cursors.CheckMoves([]wire.Move{move("g#0", 1), second}); (refusal != nil) != isRefused {
 			t.Errorf("%+v got %v", second, refusal)
 		}
 	}
@@ -119,14 +119,14 @@ func TestCursorsThatAnEarlierReleaseLeftAtZeroGetASince(t *testing.T) {
 	s := New(wire.Membership{})
 	const count = 5 * wire.MaxShards
 	for i := range count {
-		s.changeCursors(&wire.ChangeCursors{Cursors: []wire.Cursor{{Name: fmt.Sprint(i), Generation: 7, Position: wire.Index(i % 2)}}})
+		s.applyHousekeeping(nil, &wire.ChangeCursors{Cursors: []wire.Cursor{{Name: fmt.Sprint(i), Generation: 7, Position: wire.Index(i % 2)}}})
 	}
 	p := NewPlanner(s, 1, PlanLimits{}, new(notice.Board))
-	for command := DateOldCursors(p); command != nil; command = DateOldCursors(p) {
-		s.changeCursors(command.(*wire.ChangeCursors))
+	for command := p.cursors.DateOld(); command != nil; command = p.cursors.DateOld() {
+		s.applyHousekeeping(nil, command.(*wire.ChangeCursors))
 	}
 	for i := range count {
-		if got := s.Cursor(fmt.Sprint(i)); got.Generation != 7 || got.Position != wire.Index(i%2) || (got.Since != 0) != (i%2 == 0) {
+		if got := s.Cursors.Get(fmt.Sprint(i)); got.Generation != 7 || got.Position != wire.Index(i%2) || (got.Since != 0) != (i%2 == 0) {
 			t.Fatalf("a cursor became %+v", got)
 		}
 	}

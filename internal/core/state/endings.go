@@ -106,7 +106,7 @@ func (c ColdPlan) endStream(request *wire.TopicRequest, hasRoom bool) Decision {
 		return Decision{Result: wire.Refusal(wire.Invalid, "stream: %v", err)}
 	}
 	if topic, partition, isPartition := wire.StreamPartition(name); isPartition {
-		if row, _, _ := c.topicRow(topic); partition < int(row.Partitions) {
+		if row, _, _ := c.topics.Row(topic); partition < int(row.Partitions) {
 			return Decision{Result: wire.Refusal(wire.Invalid, "%q is a partition of a topic that was created or configured: trim it, or delete the topic", name)}
 		}
 		if refusal := c.Txns().awaitPiecesFor(topic); refusal != nil {
@@ -132,8 +132,8 @@ func (c ColdPlan) endStream(request *wire.TopicRequest, hasRoom bool) Decision {
 	}
 	if next.deleted && !was.deleted && wire.IsTopicName(name) {
 		command.Birth = wire.Birth(wire.TicketID{Term: c.term}.Mark(fmt.Sprint(name, " ", end)) | 1)
-		c.deletions[name], c.partitions = command, nil
-		c.Txns().endTopic(name)
+		c.deletions[name] = command
+		c.planTopicDeletion(name)
 		c.tickets.supersede(topicSubject(name))
 	}
 	if end == c.state.EndOffset(name) { // Or its owner may be about to change.

@@ -136,11 +136,11 @@ func (r Rows) inMemory(k table.Key) bool {
 }
 
 func (r Rows) isPinned(name string) bool {
-	if r.topics.Count() == 0 {
+	if !r.Topics.HasAny() {
 		return false
 	}
 	topic, partition, isPartition := wire.StreamPartition(name)
-	return isPartition && (partition < int(r.storedTopic(topic).Partitions) || r.bases.Count() > 0 && r.bases.Get(name) != nil)
+	return isPartition && (partition < int(r.Topics.Get(topic).Partitions) || r.bases.Count() > 0 && r.bases.Get(name) != nil)
 }
 
 func (r Rows) knows(k table.Key) bool {
@@ -231,10 +231,13 @@ func (r Rows) turn(command *wire.TurnRows) {
 			r.streams.AddEncoded(k, r.leaveOlder(k))
 		}
 	}
-	for slot := range r.topics.Slots() {
-		topic := r.topics.At(slot)
-		for partition := range int(topic.Value.Partitions) {
-			keep(wire.PartitionStream(topic.Name, partition))
+	for slot := 0; ; slot++ {
+		topic, partitions, _, found := r.Topics.PolicyAt(slot)
+		if !found {
+			break
+		}
+		for partition := range partitions {
+			keep(wire.PartitionStream(topic, partition))
 		}
 	}
 	for slot := range r.bases.Slots() {

@@ -30,7 +30,7 @@ func (g *group) charge(name string) quota.Usage {
 func (g *group) growth(roster []byte, committedOffsets []wire.CommittedOffset) quota.Usage {
 	growth := g.committedOffsets.growth(committedOffsets)
 	if len(roster) > 0 {
-		growth.Add(groupDataCharge(len(roster) - len(g.roster)))
+		growth.Add(quota.GroupData(len(roster) - len(g.roster)))
 	}
 	return growth
 }
@@ -54,7 +54,7 @@ func (g *group) whole() wire.Group {
 
 // shelveOffsets returns what they were charged.
 func (g *group) shelveOffsets() quota.Usage {
-	roster := groupDataCharge(len(g.roster))
+	roster := quota.GroupData(len(g.roster))
 	charge := g.contents.Minus(roster)
 	g.committedOffsets, g.contents, g.isShelved = nil, roster, true
 	return charge

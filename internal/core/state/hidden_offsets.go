@@ -45,6 +45,6 @@ func isInDeletedPartition(p *Planner, offset wire.CommittedOffset) bool {
 	if offset.Topic == wire.WholeLogTopic || offset.Partition < p.topic(offset.Topic).Partitions {
 		return false
 	}
-	row, _, _ := p.topicRow(offset.Topic)
+	row, _, _ := p.topics.Row(offset.Topic)
 	return int(offset.Partition) < len(row.Starts) || p.Cold().lifeOf(table.KeyOf(offset.Topic)).deleted
 }

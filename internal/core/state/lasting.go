@@ -20,15 +20,6 @@ type lasting struct {
 	collapses *recentRemovals
 }
 
-// outsetOf is the present one if any of the cursors begins now, and otherwise zero.
-func outsetOf(s *State, cursors []wire.Cursor) wire.Outset {
-	present := presentOutset(s)
-	if !slices.ContainsFunc(cursors, func(cursor wire.Cursor) bool { return cursor.Since == present.At }) {
-		return wire.Outset{}
-	}
-	return present
-}
-
 func presentOutset(s *State) wire.Outset {
 	now, c := max(s.LogID.End, 1), &s.Cleaning
 	return wire.Outset{At: now, Expired: c.Expired, HasPacks: max(c.Whole.Began, c.Collection.Began, c.Compaction.Began) > 0 || s.bases.Count() > 0}

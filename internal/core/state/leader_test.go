@@ -49,7 +49,7 @@ func (l *leader) decide(write wire.Write) wire.Result {
 	case *wire.TxnRequest:
 		decision = l.planner.Txns().Decide(request, true)
 	case *wire.CursorRequest:
-		decision = l.planner.Cursors(request, 0, true)
+		decision = l.planner.Decide(request, 0, true)
 	case *wire.GroupRequest:
 		request.Term = 1
 		decision = l.planner.Group(request, true)

@@ -130,7 +130,7 @@ func (p *Page) Finish(reader *rowfile.Reader) bool {
 
 // TopicOf is State.Topic for a stream that has been listed, and need not be known.
 func (r Rows) TopicOf(found Listed) wire.TopicView {
-	topic := r.storedTopic(found.Name)
+	topic := r.Topics.Get(found.Name)
 	if topic.Partitions > 0 {
 		return r.Topic(found.Name)
 	}

@@ -29,6 +29,7 @@ func (l *Loan) Begin(lender *Planner, frames []wire.Frame, wideBatches int) {
 	assert.That(!s.isLent && !s.IsHalfApplied() && !lender.IndexIsBehind(), "only a whole state with no backlog is lent")
 	l.lender, l.frames, l.wideBatches, l.applied, l.grown = lender, frames, wideBatches, 0, l.grown[:0]
 	l.state = *s
+	l.state.link()
 	*s = State{}
 	// The planner is told of new rows on the other thread, and then searches the older generation, which never changes.
 	s.Summary, s.older, s.isLent = l.state.Summary, l.state.older, true
@@ -51,6 +52,7 @@ func (l *Loan) Run() {
 // End gives the state back, once Run has returned. Its results are good until the next Begin.
 func (l *Loan) End() (applied []wire.Frame, grown []string) {
 	*l.lender.state = l.state
+	l.lender.state.link()
 	l.planner.grown = append(l.planner.grown, l.lender.grown...)
 	const framesBetweenLoans = 32 // At most, under a load that is worth any.
 	l.lender.blocks, l.lender.looksLeftToLoan = l.planner.blocks, framesBetweenLoans

@@ -20,14 +20,10 @@ func (s decoded) migrateTables(c *wire.Codec) {
 		held := s.accounts.List[id].Used[quota.StateBytes] - quota.AccountCharge(s.accounts.List[id].User)[quota.StateBytes]
 		s.accounts.Charge(quota.AccountID(id), quota.Usage{quota.StateBytes: -held, quota.StreamBytes: held})
 	}
-	explain := func(id quota.AccountID, charge quota.Usage) {
-		if c.Require(int(id) < len(s.accounts.List)); !c.Failed() {
-			s.accounts.Charge(id, quota.Usage{quota.StateBytes: charge[quota.StateBytes], quota.StreamBytes: -charge[quota.StateBytes]})
-		}
-	}
+	explain := func(id quota.AccountID, charge quota.Usage) { s.accounts.Explain(c, id, charge) }
 	s.streams.Convert(c, (*stream).fieldsV4, func(_ string, row *stream) { s.surplusPointers += surplusPointers(&row.Tree) })
 	s.clients.Convert(c, (*client).Fields, func(id string, row *client) { explain(row.account, row.charge(id)) })
-	s.topics.Convert(c, (*topic).Fields, func(name string, row *topic) { explain(row.account, topicCharge(name, row.Topic)) })
+	s.Topics.Decode(c)
 	s.producers.Convert(c, (*producer).fieldsV3, func(key string, row *producer) { explain(row.account, producerCharge(key)) })
 	s.groups.Convert(c, (*group).fieldsV3, func(name string, row *group) { explain(row.account, row.charge(name)) })
 	if s.version == 4 && len(c.Rest()) > 0 { // It is left out if there was no upgrade.
@@ -39,7 +35,7 @@ func (s decoded) migrateTables(c *wire.Codec) {
 func (s decoded) convertTables(c *wire.Codec) {
 	s.streams.Convert(c, (*stream).fieldsV4, func(name string, row *stream) {
 		s.surplusPointers += surplusPointers(&row.Tree)
-		s.accounts.Charge(quota.Anonymous, streamCharge(name))
+		s.accounts.Charge(quota.Anonymous, quota.StreamCharge(name))
 	})
 	s.clients.Convert(c, (*client).fieldsV2, func(id string, row *client) {
 		if wire.IsIssued(id) {
@@ -48,9 +44,7 @@ func (s decoded) convertTables(c *wire.Codec) {
 		}
 		s.accounts.Charge(row.account, row.charge(id))
 	})
-	s.topics.Convert(c, (*topic).fieldsV2, func(name string, row *topic) {
-		s.accounts.Charge(quota.Anonymous, topicCharge(name, row.Topic))
-	})
+	s.Topics.Decode(c)
 	s.producers.Convert(c, (*producer).fieldsV2, func(key string, row *producer) {
 		row.account = s.accounts.Open(parseProducerKey(key).Owner)
 		s.accounts.Charge(row.account, producerCharge(key))
@@ -58,7 +52,7 @@ func (s decoded) convertTables(c *wire.Codec) {
 	s.groups.Convert(c, (*group).fieldsV2, func(name string, row *group) { s.accounts.Charge(quota.Anonymous, row.charge(name)) })
 }
 
-// fieldsV2 decodes a row of version 2. Its digests covered the entries' times, so they cannot be compared with today's.
+// FieldsV2 decodes a row of version 2. Its digests covered the entries' times, so they cannot be compared with today's.
 func (cl *client) fieldsV2(c *wire.Codec) {
 	cl.commonFields(c)
 	wire.Each(c, &cl.results, func(c *wire.Codec, s *saved) {

@@ -23,7 +23,7 @@ func BenchmarkRoute(b *testing.B) {
 			batches, targets := make([]wire.StreamBatch, 1), []wire.Target{shape.target}
 			for b.Loop() {
 				batches[0].Stream = shape.name
-				l.planner.route(batches, targets)
+				l.planner.topics.Route(batches, targets)
 			}
 		})
 	}

@@ -51,7 +51,7 @@ func (w *Placement) Continue(batches int) (decision Decision, isDecided bool) {
 func (w *Placement) chargeSlice(batches int) {
 	p := w.planner
 	if targets := w.request.Targets; len(targets) > 0 {
-		if refusal := p.route(w.uncharged, targets[len(targets)-len(w.uncharged):][:batches]); refusal != nil {
+		if refusal := p.topics.Route(w.uncharged, targets[len(targets)-len(w.uncharged):][:batches]); refusal != nil {
 			w.uncharged, w.decision = nil, Decision{Result: *refusal}
 			return
 		}

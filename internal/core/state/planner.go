@@ -5,8 +5,10 @@ import (
 	"math"
 
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/state/cursors"
 	"tideline/internal/core/state/parts"
 	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/topics"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
 )
@@ -32,14 +34,14 @@ type Planner struct {
 	opening       map[string]bool
 	settledIssued uint64
 
-	topics     map[string]plannedTopic
+	topics     topics.Plan
 	trims      map[string]*wire.Trim // The latest of each stream.
 	deletions  map[string]*wire.Trim // The latest that has a Birth.
 	producers  plannedProducers
 	partitions *knownPartitions
 	doubts     doubts
 	erasures   plannedErasures
-	cursors    plannedCursors
+	cursors    cursors.Plan
 	txns       plannedTxns
 	tickets    plannedTickets
 	precedents plannedPrecedents
@@ -61,29 +63,15 @@ type Planner struct {
 	plannedShelf
 }
 
-// PlanLimits say what a planner refuses, and when it does its housekeeping.
-type PlanLimits struct {
-	IndexFanout      int
-	LoosePointers    int
-	IssuedClients    int
-	ClientIdleMillis int64
-	Quotas           quota.Quotas
-	WideBatches      int // An append with more needs a Placement, unless this is 0.
-	WholeTxnBytes    int // A larger transaction is published in pieces.
-	// GenerationBytes is the memory at which the young rows of streams become the older, or 0 for never. Files have about RowFileBytes.
-	GenerationBytes, RowFileBytes int
-	ShelfBytes                    int // For all the issued IDs and producers that have left memory.
-	// DeleteOld says that this replica is set to delete old segments, once they have reached LeastAgeMillis.
-	DeleteOld      bool
-	LeastAgeMillis int64
-}
-
 type plannedClient struct {
 	last    wire.Sequence
 	retired bool
 	isNew   bool // It has no row, and none is planned.
 	at      spot[clientHead, wire.Sequence]
 }
+
+// PlanLimits say what a planner refuses, and when it does its housekeeping.
+type PlanLimits = parts.Limits
 
 // Decision is what becomes of a write.
 type Decision = parts.Decision
@@ -97,12 +85,11 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 	p := &Planner{
 		state: state, term: term, limits: limits, board: board, floor: state.Rescues.Floor(), entries: state.Entries(), issued: state.Issued,
 		retiring: make(map[string]bool), opening: make(map[string]bool), settledIssued: state.Issued,
-		topics: make(map[string]plannedTopic), producers: newPlannedProducers(), doubts: newDoubts(state),
+		producers: newPlannedProducers(), doubts: newDoubts(state),
 		trims:        make(map[string]*wire.Trim),
 		deletions:    make(map[string]*wire.Trim),
 		tickets:      newPlannedTickets(state),
 		precedents:   newPlannedPrecedents(state),
-		cursors:      newPlannedCursors(state),
 		txns:         newPlannedTxns(state),
 		plannedRows:  plannedRows{expiring: make(map[string]bool)},
 		plannedShelf: newPlannedShelf(state),
@@ -110,6 +97,7 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 		chores:       chores{blocks: newBlocks()},
 	}
 	p.budget = quota.NewBudget(&p.limits.Quotas, &state.accounts, p.Cold().awaitExpiry)
+	p.beginPlans()
 	p.sequences.follow(&state.clients.OnAdd, state.clientHead)
 	p.Cold().beginGeneration()
 	return p
@@ -140,7 +128,7 @@ func (p *Planner) append(request *wire.AppendRequest, hasRoom bool, charge quota
 	if early != nil && !isBehindGap {
 		return *early
 	}
-	refused := p.route(request.Batches, request.Targets)
+	refused := p.topics.Route(request.Batches, request.Targets)
 	if refused == nil {
 		refused = p.checkPolicies(request, request.Batches)
 	}
@@ -237,8 +225,8 @@ func (p *Planner) finishAppend(request *wire.AppendRequest, client spot[clientHe
 // chargeNewStreams adds to the charge for each new stream that is not yet among the charged.
 func (p *Planner) chargeNewStreams(batches []wire.StreamBatch, charged map[string]bool, charge *quota.Usage) {
 	for _, part := range batches {
-		if p.isNewStream(part.Stream) && !charged[part.Stream] && !isGrantedPartition(p, part.Stream) {
-			charge.Add(streamCharge(part.Stream))
+		if p.isNewStream(part.Stream) && !charged[part.Stream] && !p.topics.IsGrantedPartition(part.Stream) {
+			charge.Add(quota.StreamCharge(part.Stream))
 			charged[part.Stream] = true
 		}
 	}
@@ -249,7 +237,7 @@ func (p *Planner) isNewStream(name string) bool { return hasNoRow(p, name) || p.
 
 func hasNoRow(p *Planner, name string) bool {
 	stream := p.offsets.find(name)
-	return offsetAt(stream) == 0 && !p.Cold().hasRow(stream) && p.topics[name].command == nil
+	return offsetAt(stream) == 0 && !p.Cold().hasRow(stream) && !p.topics.IsPlanned(name)
 }
 
 func (p *Planner) place(part wire.StreamBatch, stream spot[index.Head, wire.Offset]) {
@@ -315,6 +303,9 @@ func (p *Planner) Settle(command wire.Command) {
 	p.producers.settle(command, p.state.Entries(), &p.budget)
 	p.budget.Settle(command)
 	p.familiar.settle(command)
+	for _, plan := range p.plans() {
+		plan.Settle(command)
+	}
 	switch command := command.(type) {
 	case *wire.TurnRows, *wire.LoadRows, *wire.ExpireStreams, *wire.ShelveRows:
 		p.Cold().settle(command)
@@ -325,10 +316,6 @@ func (p *Planner) Settle(command wire.Command) {
 		delete(p.opening, issuedID(p.settledIssued, command.Owner))
 	case *wire.RetireClient:
 		delete(p.retiring, command.Client)
-	case *wire.SetTopic:
-		if p.topics[command.Name].command == command {
-			delete(p.topics, command.Name)
-		}
 	case *wire.Erase:
 		p.erasures.weight -= erasureWeight(command)
 	case *wire.Trim:

@@ -78,7 +78,7 @@ func (p *Planner) isPartition(stream table.Key) bool {
 		return true
 	}
 	name, partition, isPartition := wire.StreamPartition(stream.Name)
-	if row, _, _ := p.topicRow(name); isPartition && partition < int(row.Partitions) {
+	if row, _, _ := p.topics.Row(name); isPartition && partition < int(row.Partitions) {
 		*known = strings.Clone(stream.Name)
 		return true
 	}

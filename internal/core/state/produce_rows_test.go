@@ -114,7 +114,7 @@ func TestProducesAreDecidedAndAppliedAsRowsAsTheyWouldBeWhole(t *testing.T) {
 func encodedProducers(s *State) []byte {
 	var c wire.Codec
 	c.StartEncoding(nil)
-	s.producers.Freeze().EncodeByName(&c)
+	s.producers.Freeze().EncodeCanonical(&c)
 	return c.Encoded()
 }
 

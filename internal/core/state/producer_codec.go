@@ -111,7 +111,7 @@ func (p *producer) fieldsV3(c *wire.Codec) {
 	c.Bool(&p.doubted)
 }
 
-// fieldsV2 codes each offset as its distance from the newer one.
+// FieldsV2 codes each offset as its distance from the newer one.
 func (p *producer) fieldsV2(c *wire.Codec) {
 	if c.Decoding() {
 		*p = producer{}

@@ -182,7 +182,7 @@ func (s *State) Holds(request *wire.AppendRequest) (result wire.Result, held boo
 		return result, false
 	}
 	if sender := s.producers.Get(producerKey(mark.ID, request.Owner, part.Stream)); sender != nil && !sender.expects(mark) {
-		result = sender.judge(mark, request, s.storedTopic(name).Start(partition))
+		result = sender.judge(mark, request, s.Topics.Get(name).Start(partition))
 	}
 	return result, result.Code == wire.Duplicate
 }

@@ -133,7 +133,7 @@ func TestGreedyUsersLeaveRoomAndTheSnapshotStaysWithinTheTotal(t *testing.T) {
 func TestTheDefaultsAllowAMillionStreamsAndClientIDs(t *testing.T) {
 	const million = 1_000_000
 	l := limited(t, quota.Defaults())
-	charge := streamCharge("shipment-123456789012345")
+	charge := quota.StreamCharge("shipment-123456789012345")
 	charge.Add(clientCharge("invoicing-worker-1234567@harrowgate"))
 	for i := range charge {
 		charge[i] *= million

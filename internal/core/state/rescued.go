@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
 
@@ -16,7 +17,9 @@ const (
 // breakWithLostHistory applies a wire.Rescued.
 func breakWithLostHistory(s *State, cluster wire.ClusterID) {
 	leap := leapOf(cluster) / countLeapDivisor
-	s.cursorChanges += leap
+	for _, part := range s.parts() {
+		part.Restored(leap)
+	}
 	s.Cold.shelved.endedTxnStep = s.txnChanges
 	s.txnChanges += leap
 	s.ErasureNumbers = append(slices.Clip(s.ErasureNumbers), wire.ErasureLeap{After: s.Cleaning.Erasures.Count(), Leap: leap})
@@ -28,7 +31,7 @@ func breakWithLostHistory(s *State, cluster wire.ClusterID) {
 	}
 	for _, name := range s.groups.Names() { // Their members join again, and so go back to the offsets that this log has.
 		g := s.groups.Edit(name)
-		roster := groupDataCharge(len(g.roster))
+		roster := quota.GroupData(len(g.roster))
 		s.accounts.Refund(g.account, roster)
 		g.roster, g.contents = nil, g.contents.Minus(roster)
 	}

@@ -7,7 +7,7 @@ func (p *Planner) checkRider(request *wire.AppendRequest) *wire.Result {
 	if request.Rider.Txn != nil {
 		return p.Txns().checkCommit(request)
 	}
-	return p.checkMoves(request.Rider.Moves)
+	return p.cursors.CheckMoves(request.Rider.Moves)
 }
 
 // planRider follows the acceptance of an append that has one.
@@ -15,7 +15,7 @@ func (p *Planner) planRider(saving *wire.Append) {
 	if saving.Rider.Txn != nil {
 		p.Txns().planCommit(saving)
 	}
-	p.planMoves(saving.Rider.Moves)
+	p.cursors.PlanMoves(saving.Rider.Moves)
 }
 
 func (s *State) applyRider(saving *wire.Append, first wire.Index) {
@@ -24,8 +24,5 @@ func (s *State) applyRider(saving *wire.Append, first wire.Index) {
 			s.Withheld.takePiece(saving, first, !s.txn(wire.WithOwner(rider.Name, saving.Owner)).Publishing)
 		}
 	}
-	for _, move := range saving.Rider.Moves {
-		s.cursors.Edit(move.Cursor).Make(move)
-		s.cursorChanges++
-	}
+	s.Cursors.Move(saving.Rider.Moves)
 }

@@ -93,7 +93,7 @@ func (r Rows) shelve(command *wire.ShelveRows) {
 		case groupShelf:
 			g := r.groups.Edit(key)
 			indexGroup(r.State, r.groups.Find(key).Slot, nil, g.committedOffsets.all())
-			account, charge, g.shelvedAfter = g.account, g.shelveOffsets(), r.offsetDrops
+			account, charge, g.shelvedAfter = g.account, g.shelveOffsets(), r.Topics.OffsetDrops()
 			counts.groups++
 		case txnShelf:
 			t := r.txn(key)

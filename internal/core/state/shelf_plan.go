@@ -203,7 +203,7 @@ func (c ColdPlan) Shelve(maxBytes int) *wire.ShelveRows {
 		}
 	})
 	// A planned change to a topic may drop offsets that the state still has.
-	s.sweep(state.groups.Slots(), &c.groupSlot, total[quota.OffsetCount] > int64(kept) && len(c.topics)+len(c.deletions) == 0, func(slot int) { s.offerGroup(slot, maxBytes) })
+	s.sweep(state.groups.Slots(), &c.groupSlot, total[quota.OffsetCount] > int64(kept) && !c.topics.MayChange() && len(c.deletions) == 0, func(slot int) { s.offerGroup(slot, maxBytes) })
 	if len(s.command.Rows) == 0 {
 		return nil
 	}

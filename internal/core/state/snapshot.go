@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"tideline/internal/core/base/assert"
+	"tideline/internal/core/state/parts"
 	"tideline/internal/core/state/quota"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/storage/packs"
@@ -26,19 +27,21 @@ const headerBytes = 8
 type Snapshot struct {
 	Summary
 	streams   table.Frozen[stream]
-	clients   table.Frozen[client]
-	topics    table.Frozen[topic]
-	producers table.Frozen[producer]
-	groups    table.Frozen[group]
+	clients   parts.Frozen
+	topics    parts.Frozen
+	producers parts.Frozen
+	groups    parts.Frozen
 	older     table.Frozen[stream]
 	bases     table.Frozen[packs.Base]
-	cursors   table.Frozen[cursor]
-	txns      table.Frozen[txn]
+	cursors   parts.Frozen
+	txns      parts.Frozen
 	accounts  []quota.Account
 	lasting   lasting
 	withheld  Withheld
 
 	authorship authorship
+
+	isCanonical bool
 }
 
 // Freeze takes a snapshot, cheaply.
@@ -46,8 +49,8 @@ func (s *State) Freeze() *Snapshot {
 	assert.That(!s.IsHalfApplied(), "a snapshot holds only whole frames")
 	return &Snapshot{
 		Summary: s.Summary, accounts: s.accounts.Freeze(), streams: s.streams.Freeze(), clients: s.clients.Freeze(),
-		topics: s.topics.Freeze(), producers: s.producers.Freeze(), groups: s.groups.Freeze(), older: s.older.Freeze(),
-		bases: s.bases.Freeze(), cursors: s.cursors.Freeze(), txns: s.txns.Freeze(), lasting: s.lasting.freeze(),
+		topics: s.Topics.Freeze(), producers: s.producers.Freeze(), groups: s.groups.Freeze(), older: s.older.Freeze(),
+		bases: s.bases.Freeze(), cursors: s.Cursors.Freeze(), txns: s.txns.Freeze(), lasting: s.lasting.freeze(),
 		authorship: s.authorship.freeze(), withheld: s.Withheld.freeze(),
 	}
 }
@@ -105,20 +108,26 @@ func (s *Snapshot) Fields(c *wire.Codec) {
 	s.code(c, Version)
 	wire.List(c, &s.accounts)
 	s.streams.Encode(c)
-	s.clients.Encode(c)
-	s.topics.Encode(c)
-	s.producers.Encode(c)
-	s.groups.Encode(c)
+	s.encodeParts(c, s.clients, s.topics, s.producers, s.groups)
 	s.older.Encode(c)
 	s.bases.Encode(c)
-	s.cursors.Encode(c)
-	s.txns.Encode(c)
+	s.encodeParts(c, s.cursors, s.txns)
 	if s.inherited.Fields(c); c.Since(6) {
 		s.lasting.Fields(c)
 		s.authorship.Fields(c)
 	}
 	if c.Since(7) {
 		s.withheld.Fields(c)
+	}
+}
+
+func (s *Snapshot) encodeParts(c *wire.Codec, frozen ...parts.Frozen) {
+	for _, part := range frozen {
+		if s.isCanonical {
+			part.EncodeCanonical(c)
+		} else {
+			part.Encode(c)
+		}
 	}
 }
 
@@ -137,15 +146,12 @@ func (s decoded) Fields(c *wire.Codec) {
 	s.accounts.Decode(c)
 	s.streams.Adopt(c, func(row *stream) { s.surplusPointers += surplusPointers(&row.Tree) })
 	s.clients.Decode(c, func(row *client) { s.accounts.Require(c, row.account) })
-	s.topics.Decode(c, func(row *topic) {
-		s.accounts.Require(c, row.account)
-		s.policies.count(row.policy, 1)
-	})
+	s.Topics.Decode(c)
 	s.producers.Decode(c, func(row *producer) { s.accounts.Require(c, row.account) })
 	s.groups.Decode(c, func(row *group) { s.accounts.Require(c, row.account) })
 	s.older.Adopt(c, func(*stream) {})
 	s.bases.Decode(c, func(*packs.Base) {})
-	s.cursors.Decode(c, func(row *cursor) { s.accounts.Require(c, row.account) })
+	s.Cursors.Decode(c)
 	s.decodeTxns(c)
 	if s.inherited.Fields(c); c.Since(6) {
 		s.lasting.Fields(c)

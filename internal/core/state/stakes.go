@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"tideline/internal/core/state/topics"
 	"tideline/internal/core/topicconfig"
 	"tideline/internal/core/wire"
 )
@@ -103,7 +104,7 @@ func settingsIn(r *wire.TopicRequest) (parts []uint64) {
 	return parts
 }
 
-// anyTopic is the subject of calls in bulk.
+// HasAny is the subject of calls in bulk.
 const anyTopic subject = "topics"
 
 func topicDeeds(r *wire.TopicRequest) []uint64 {
@@ -167,13 +168,13 @@ func (s stakes) narrow(undone rivals, r *wire.TopicRequest) (none rivals) {
 		return none
 	}
 	topic := s.planner.topic(r.Name)
-	if checkTopicRequest(r, topic).Code != wire.OK {
+	if topics.CheckRequest(r, topic).Code != wire.OK {
 		return none
 	}
 	if r.Action != wire.ChangeSettings && r.Action != wire.ReplaceSettings {
 		return undone
 	}
-	settings, refusal := s.planner.changeSettings(topic.Settings, r)
+	settings, refusal := s.planner.topics.ChangeSettings(topic.Settings, r)
 	switch {
 	case refusal != nil || slices.Equal(settings, topic.Settings):
 		return none

@@ -16,9 +16,11 @@ import (
 	"strconv"
 
 	"tideline/internal/core/base/assert"
+	"tideline/internal/core/state/cursors"
 	"tideline/internal/core/state/logclock"
 	"tideline/internal/core/state/quota"
 	"tideline/internal/core/state/table"
+	"tideline/internal/core/state/topics"
 	"tideline/internal/core/storage/hashtree"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/storage/packs"
@@ -83,10 +85,10 @@ type State struct {
 	sorted  sortedSlots
 	clients table.Table[client]
 	bases   table.Table[packs.Base]
-	cursors table.Table[cursor]
+	Cursors cursors.Table
 
 	// What only the Kafka door needs.
-	topics    table.Table[topic]
+	Topics    topics.Table
 	producers table.Table[producer]
 	groups    table.Table[group]
 	txns      table.Table[txn]
@@ -102,7 +104,6 @@ type State struct {
 	scratch         scratch
 	surplusPointers int // In all named streams. See rowPointers.
 	accounts        quota.Accounts
-	policies        policies
 	expiredRows     expiredRows
 	beginnings      beginnings
 	lasting         lasting
@@ -171,27 +172,32 @@ type saved struct {
 
 // New makes the state of an empty log.
 func New(membership wire.Membership) *State {
-	return &State{
+	s := &State{
 		Summary:   Summary{Membership: membership},
 		accounts:  quota.NewAccounts(),
 		streams:   table.New((*stream).Fields),
 		older:     table.New((*stream).Fields),
 		clients:   table.New((*client).Fields),
 		bases:     table.New((*packs.Base).Fields),
-		cursors:   table.New((*cursor).Fields),
+		Cursors:   cursors.New(),
 		txns:      table.New((*txn).Fields),
-		topics:    table.New((*topic).Fields),
+		Topics:    topics.New(),
 		producers: table.New((*producer).Fields),
 		groups:    table.New((*group).Fields),
 	}
+	s.link()
+	return s
 }
 
 // LimitCaches sets how many rows of each table are kept decoded, unless that is 0. The simulator makes it few.
 func (s *State) LimitCaches(rows int) {
 	if rows > 0 {
-		s.streams.CacheRows, s.clients.CacheRows, s.topics.CacheRows = rows, rows, rows
+		s.streams.CacheRows, s.clients.CacheRows = rows, rows
 		s.producers.CacheRows, s.groups.CacheRows, s.bases.CacheRows = rows, rows, rows
-		s.cursors.CacheRows, s.txns.CacheRows = rows, rows
+		s.txns.CacheRows = rows
+		for _, part := range s.parts() {
+			part.LimitCache(rows)
+		}
 	}
 }
 
@@ -202,6 +208,7 @@ func (s *State) Replace(other *State) {
 	other.Spending = s.Spending
 	other.Spending.HasGap = other.authorship.begun
 	*s = *other
+	s.link()
 }
 
 // Counts is the number of streams that have not ended, and of remembered client IDs.
@@ -313,6 +320,9 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 	case *wire.Erase:
 		s.Cleaning.Erasures.Add(*command)
 		noteErasure(s, command, frame.Address())
+		for _, part := range s.parts() {
+			part.EntriesErased(command)
+		}
 	case *wire.Erased:
 		s.Cleaning.Erasures.Finish(command.Count)
 	case *wire.Trim:
@@ -326,12 +336,18 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 	case *wire.ChangeUsers:
 		s.Users = s.Users.With(command, frame.LogID())
 		s.authorship.begun = s.authorship.begun || !command.IsV1()
+		for _, user := range command.Remove {
+			for _, part := range s.parts() {
+				part.UserRemoved(user)
+			}
+		}
 	case *wire.Receipt:
 		s.receipts.add(*command)
 	case *wire.Precedent:
 		s.precedents.add(command, frame.LogID())
 	case *wire.ChangeCursors:
-		s.changeCursors(command)
+		noteOutset(s, command.Outset)
+		s.applyToParts(command, frame)
 	case *wire.ForgetProducer:
 		s.forgetProducer(command)
 	case *wire.DoubtProducer:
@@ -375,6 +391,8 @@ func (s *State) applyUpkeep(frame wire.Frame, command wire.Command) {
 	case *wire.Deleted:
 		s.Expire(command.Before)
 		s.expiredBy = frame.End()
+	default:
+		s.applyToParts(command, frame)
 	}
 }
 

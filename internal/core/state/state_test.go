@@ -167,7 +167,7 @@ func TestPlansApplyAndSurviveASnapshot(t *testing.T) {
 // recounted is what a state's rows add up to.
 func recounted(s *State) (total quota.Usage) {
 	for slot := range s.streams.Slots() {
-		total.Add(streamCharge(s.streams.At(slot).Name))
+		total.Add(quota.StreamCharge(s.streams.At(slot).Name))
 	}
 	for slot := range s.clients.Slots() {
 		if c := s.clients.At(slot); c.Name != "" {

@@ -95,12 +95,12 @@ func (l *life) isVacant() bool { return l.deleted || l.expired }
 func (l *life) hasEnded() bool { return l.closed || l.isVacant() }
 
 func (l *life) charge(name string) quota.Usage {
-	charge := streamCharge(name)
+	charge := quota.StreamCharge(name)
 	if l.hasEnded() {
 		charge[quota.StreamCount] = 0
 	}
 	if l.expired {
-		charge[quota.StreamBytes] -= streamRowBytes - expiredStreamBytes
+		charge[quota.StreamBytes] -= quota.StreamRowBytes - expiredStreamBytes
 	}
 	return charge
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"tideline/internal/core/base/assert"
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
@@ -123,7 +124,7 @@ func (r Rows) leaveOlder(k table.Key) encodedStream {
 
 // begin charges a user for a new stream.
 func (r Rows) begin(name, user string) life {
-	r.accounts.Charge(r.accounts.Open(user), streamCharge(name))
+	r.accounts.Charge(r.accounts.Open(user), quota.StreamCharge(name))
 	if !r.applying.frame.IsLinked() { // A replica that has such a frame only in its checkpoint cannot know the user.
 		return life{}
 	}

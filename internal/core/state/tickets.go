@@ -218,7 +218,7 @@ func (t Tickets) progress(request wire.Write) (sum uint64) {
 		}
 	case *wire.CursorRequest:
 		if r.Action == wire.SetCursor || r.Action == wire.DeleteCursor {
-			return uint64(t.cursor(r.Name).Position)
+			return uint64(t.cursors.Cursor(r.Name).Position)
 		}
 	}
 	return sum

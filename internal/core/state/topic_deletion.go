@@ -12,6 +12,9 @@ import (
 // since they stop late retries.
 
 func endTopic(s *State, name string) {
+	for _, part := range s.parts() {
+		part.TopicDeleted(name)
+	}
 	dropOffsetsIn(s, name)
 	for _, key := range slices.Clone(s.txnIndex.byTopic[name]) {
 		if new(s.txn(key)).writesTopic(name) {
@@ -46,10 +49,6 @@ func loseTopic(name string) func(*txn, txnStep) {
 // dropOffsetsIn cannot reach the shelf, since applying reads no disk. It marks the topic's row, by which those there are known to be dead.
 // A topic that was only implied has no such row, and CommittedOffsets hides those instead.
 func dropOffsetsIn(s *State, topic string) {
-	if s.topics.Get(topic) != nil {
-		s.offsetDrops++
-		s.topics.Edit(topic).offsetDrop = s.offsetDrops
-	}
 	voidOffsets(s, s.txnIndex.byTopic[topic], func(staged txnOffset) bool { return staged.Topic == topic })
 	for _, slot := range slices.Backward(slices.Clone(s.groupsByTopic[topic])) { // The index loses its last element most cheaply.
 		row := s.groups.At(slot)
@@ -89,7 +88,7 @@ func removeOffsets(s *State, group string, offsets []wire.CommittedOffset) {
 // sortShelved parts a group's offsets from the shelf by whether their topics have been deleted since they went there.
 func sortShelved(s *State, g *group, offsets []wire.CommittedOffset) (live, dead []wire.CommittedOffset) {
 	for _, offset := range offsets {
-		if row := s.topics.Get(offset.Topic); row != nil && row.offsetDrop > g.shelvedAfter {
+		if s.Topics.DroppedOffsetsSince(offset.Topic, g.shelvedAfter) {
 			dead = append(dead, offset)
 		} else {
 			live = append(live, offset)
@@ -102,7 +101,7 @@ func sortShelved(s *State, g *group, offsets []wire.CommittedOffset) (live, dead
 // row has left memory, the offset is saved, hidden, and dropped at the topic's next creation.
 func (p *Planner) withoutDeletedTopics(offsets []wire.CommittedOffset) []wire.CommittedOffset {
 	isDead := func(offset wire.CommittedOffset) bool {
-		row, _, exists := p.topicRow(offset.Topic)
+		row, _, exists := p.topics.Row(offset.Topic)
 		if row.Partitions > 0 || offset.IsEmpty() || !exists && !p.Cold().mayHaveEnded() || !p.state.Knows(offset.Topic) {
 			return false
 		}

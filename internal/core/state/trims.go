@@ -5,6 +5,7 @@ import (
 
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/state/table"
+	"tideline/internal/core/state/topics"
 	"tideline/internal/core/topicconfig"
 	"tideline/internal/core/wire"
 )
@@ -87,12 +88,28 @@ func (p *Planner) trimStream(request *wire.TopicRequest, hasRoom bool) Decision 
 		return Decision{Result: wire.Refusal(wire.Invalid, "stream: %v", err)}
 	}
 	if partitions := int(p.topic(request.Name).Partitions); partitions > 1 {
-		return Decision{Result: *RefuseBareName(request.Name, partitions)}
+		return Decision{Result: *topics.RefuseBareName(request.Name, partitions)}
 	}
 	if !hasRoom {
 		return RefuseFull()
 	}
 	return p.trim(request.Name, request)
+}
+
+func (p *Planner) trimPartition(request *wire.TopicRequest, hasRoom bool) Decision {
+	topic := p.topic(request.Name)
+	if refusal := topics.CheckRequest(request, topic); refusal.Code != wire.OK {
+		return Decision{Result: refusal}
+	}
+	if !hasRoom && !request.DryRun {
+		return RefuseFull()
+	}
+	if refusal := p.Tickets().Overtaking().check(request); refusal != nil {
+		return Decision{Result: *refusal}
+	}
+	decision := p.trim(wire.PartitionStream(request.Name, int(request.Partition)), request)
+	decision.Result.Offset = max(decision.Result.Offset, topic.Start(int(request.Partition)))
+	return decision
 }
 
 // trim decides a user's request to trim a stream. The result has the new start.
@@ -115,10 +132,10 @@ func (p *Planner) trim(stream string, request *wire.TopicRequest) Decision {
 // Expire plans a trim that a topic's policy calls for. It returns nil if that policy no longer holds, or the trim would change nothing.
 func (p *Planner) Expire(stream string, before wire.Offset, tally wire.Tally, policy topicconfig.Policy) *wire.Trim {
 	name, _, _ := wire.StreamPartition(stream)
-	if p.policy(name) != policy || !p.state.Rows().isPinned(stream) || before <= p.start(stream) {
+	if p.topics.Policy(name) != policy || !p.state.Rows().isPinned(stream) || before <= p.start(stream) {
 		return nil
 	}
-	_, user, _ := p.topicRow(name)
+	_, user, _ := p.topics.Row(name)
 	p.trims[stream] = &wire.Trim{Stream: stream, Before: before, Owner: user, Tally: tally, Closes: p.Cold().lifeOf(table.KeyOf(stream)).closed}
 	return p.trims[stream]
 }
@@ -149,6 +166,3 @@ func (r Rows) StartsInMemory() func(Starts) {
 		}
 	}
 }
-
-// FormerEnds is a topic's wire.Topic.Starts, which outlast it.
-func FormerEnds(s *State, topic string) []wire.Offset { return s.storedTopic(topic).Starts }

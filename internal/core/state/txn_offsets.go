@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
 
@@ -53,7 +54,7 @@ func (t *txn) stageOffsets(change *wire.ChangeGroup, step txnStep) {
 
 func offsetsBytes(offsets []txnOffset) (bytes int64) {
 	for _, offset := range offsets {
-		bytes += committedOffsetRowBytes + int64(len(offset.group)+len(offset.Topic)+len(offset.Note))
+		bytes += quota.OffsetRowBytes + int64(len(offset.group)+len(offset.Topic)+len(offset.Note))
 	}
 	return bytes
 }

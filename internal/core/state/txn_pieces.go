@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"tideline/internal/core/state/topics"
 	"tideline/internal/core/wire"
 )
 
@@ -116,8 +117,8 @@ func (p TxnPlan) judgeCommit(row *txn, permitted []string) *wire.Result {
 			return &wire.Result{Code: wire.Busy, Detail: "the transaction has changed since its partitions were read"}
 		}
 		topic := topicOf(stream.name)
-		for staged, policy := stream.newest, p.policy(topic); staged != nil; staged = staged.older {
-			if refusal := checkPolicy(topic, policy, staged.Batch, stream.keyless); refusal != nil {
+		for staged, policy := stream.newest, p.topics.Policy(topic); staged != nil; staged = staged.older {
+			if refusal := topics.CheckPolicy(topic, policy, staged.Batch, stream.keyless); refusal != nil {
 				return refusal
 			}
 		}

@@ -81,8 +81,8 @@ func (p TxnPlan) judgeBatch(row *txn, stream *txnStream, request *wire.AppendReq
 		return new(wire.Refusal(wire.Invalid, "a transaction has at most %d batches: let them grow larger, or commit more often", wire.MaxTxnBatches))
 	case p.lacksRoomFor(row, request.Batches[0].Batch):
 		return p.refuseUnpublishable()
-	case p.isNewStream(stream.name) && !isGrantedPartition(p.Planner, stream.name):
-		if refusal := p.budget.Check(request.Owner, streamCharge(stream.name)); refusal != nil {
+	case p.isNewStream(stream.name) && !p.topics.IsGrantedPartition(stream.name):
+		if refusal := p.budget.Check(request.Owner, quota.StreamCharge(stream.name)); refusal != nil {
 			return refusal
 		}
 	}

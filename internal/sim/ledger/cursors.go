@@ -86,7 +86,7 @@ func (l *Ledger) changeCursors(command *wire.ChangeCursors, entries wire.Index, 
 
 func (l *Ledger) impliesCursors(saved *state.State) error {
 	for _, name := range slices.Sorted(maps.Keys(l.cursors.histories)) {
-		if has, want := saved.Cursor(name), l.cursorAt(name, saved.LogID.End); has != want {
+		if has, want := saved.Cursors.Get(name), l.cursorAt(name, saved.LogID.End); has != want {
 			return fmt.Errorf("its checkpoint at %v has the cursor %+v, and the log then had %+v", saved.LogID, has, want)
 		}
 	}

@@ -1,4 +1,3 @@
-// Package parts is what the parts of the state have in common.
 package parts
 
 import "tideline/internal/core/wire"

@@ -145,3 +145,11 @@ func (a *Account) Fields(c *wire.Codec) {
 	wire.Int(c, &a.Forgotten.Until)
 	wire.Uint(c, &a.Forgotten.MisdatedID)
 }
+
+// Explain is for a row of state versions 3 and 4. Those charged streams as StateBytes, so all of that is first taken for
+// streams', and each other row then claims its own.
+func (a *Accounts) Explain(c *wire.Codec, id AccountID, charge Usage) {
+	if a.Require(c, id); !c.Failed() {
+		a.Charge(id, Usage{StateBytes: charge[StateBytes], StreamBytes: -charge[StateBytes]})
+	}
+}

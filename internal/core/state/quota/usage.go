@@ -60,3 +60,22 @@ func (u Usage) OnShelf() Usage {
 		ShelfBytes: u[ExpirableBytes], StreamBytes: u[StateBytes] - u[ExpirableBytes],
 	}
 }
+
+// A row is charged for its name and for about what the rest of it takes in a snapshot once it is in steady use. So a row
+// is paid for when it is made, and using it is never refused.
+
+// OffsetRowBytes is the charge for a committed offset or a cursor, without its names.
+const OffsetRowBytes = 32
+
+// GroupData is the charge for so many bytes that belong to consumers.
+func GroupData(bytes int) Usage {
+	return Usage{GroupBytes: int64(bytes), StateBytes: int64(bytes)}
+}
+
+// StreamRowBytes is the charge for a stream, without its name.
+const StreamRowBytes = 48
+
+// StreamCharge is for a new stream. Several parts can begin one.
+func StreamCharge(name string) Usage {
+	return Usage{StreamCount: 1, StreamBytes: StreamRowBytes + int64(len(name))}
+}

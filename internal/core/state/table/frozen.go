@@ -9,7 +9,8 @@ import (
 	"tideline/internal/core/wire"
 )
 
-func (f Frozen[T]) EncodeByName(c *wire.Codec) {
+// EncodeCanonical has the rows in the order of their names, and not of their slots.
+func (f Frozen[T]) EncodeCanonical(c *wire.Codec) {
 	dirty := f.dirtyBySlot()
 	nameAt := func(slot int) []byte {
 		name, _ := splitRow(f.pages.row(slot))
@@ -52,7 +53,6 @@ type Frozen[T any] struct {
 	cache  []*Row[T]
 	used   int
 	Count  int
-	ByName bool // Its rows are to be encoded in the order of their names, and not of their slots.
 }
 
 func (f Frozen[T]) Slots() int { return f.used }
@@ -95,10 +95,6 @@ func (f Frozen[T]) Size() int { return f.pages.bytes }
 
 // Encode writes the count and then the rows, leaving out the free slots.
 func (f Frozen[T]) Encode(c *wire.Codec) {
-	if f.ByName {
-		f.EncodeByName(c)
-		return
-	}
 	var dirty []*Row[T]
 	for _, cached := range f.cache {
 		if cached != nil && cached.dirty {

@@ -95,7 +95,7 @@ func (u *Upkeep) deletable() wire.Segment {
 		}
 	}
 	if len(keepers) == 0 && u.ownConsent().Beyond > 0 {
-		if topics := u.State.TopicsOutliving(u.Ages.LeastAge().Milliseconds()); topics > 0 {
+		if topics := u.State.Topics.Outliving(u.Ages.LeastAge().Milliseconds()); topics > 0 {
 			if u.complaintDue(&d.complainAt) {
 				u.Board.Warn(notice.DeletionRefused, "nothing is deleted: %d topics are compacted, or have a retention.ms that "+
 					"delete_old would cut short. Change their settings, or use an archive", topics)

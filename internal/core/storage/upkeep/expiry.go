@@ -116,7 +116,7 @@ func (u *Upkeep) expired() wire.Segment {
 			keepers = append(keepers, member.ID)
 		}
 	}
-	if topics := u.State.TopicsOutliving(int64(kept.Millis)); len(keepers) > 0 || topics > 0 {
+	if topics := u.State.Topics.Outliving(int64(kept.Millis)); len(keepers) > 0 || topics > 0 {
 		if u.complaintDue(&e.complainAt) {
 			u.Board.Warn(notice.DeletionRefused, "nothing leaves the archive: the voters %v have no archive_retain_hours or archive_retain_mb, or "+
 				"have yet to say, and %d topics are compacted or have a longer retention.ms", keepers, topics)

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"tideline/internal/core/state"
+	"tideline/internal/core/state/topics"
 	"tideline/internal/core/wire"
 )
 
@@ -66,12 +66,12 @@ func streamsOf(asked *wire.ReadRequest, partitions map[string]int) (streams []st
 		topic, partition, _ := wire.StreamPartition(name)
 		switch addressing := asked.Addressing[i]; {
 		case addressing == wire.AsBareName && partitions[name] > 1:
-			return nil, refuse(wire.Invalid, "%s", state.RefuseBareName(name, partitions[name]).Detail)
+			return nil, refuse(wire.Invalid, "%s", topics.RefuseBareName(name, partitions[name]).Detail)
 		case addressing == wire.AsBareName:
 		case partitions[topic] == 0:
 			return nil, refuse(wire.NoTopic, "there is no topic %q", topic)
 		case partition >= partitions[topic]:
-			return nil, refuse(wire.NoTopic, "%s", state.RefusePartition(topic, partition).Detail)
+			return nil, refuse(wire.NoTopic, "%s", topics.RefusePartition(topic, partition).Detail)
 		case addressing == wire.AsTopic:
 			for other := 1; other < partitions[topic]; other++ {
 				streams = append(streams, wire.PartitionStream(topic, other))

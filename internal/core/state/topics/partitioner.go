@@ -1,17 +1,14 @@
-package state
+package topics
 
 import (
 	"tideline/internal/core/wire"
 )
 
-// Partitions is how many partitions a topic has, or 0 if there is no such topic.
-func (s *State) Partitions(topic string) int { return int(s.topic(topic).Partitions) }
-
-// route gives some batches of an append their streams, or returns its refusal. The targets are those of the same batches.
+// Route gives some batches of an append their streams, or returns its refusal. The targets are those of the same batches.
 //
 // It runs only once the append is known to be no retry, and the digest covers the topic's name and not the partition's.
 // So a retry is recognised even if its key has since moved to another partition.
-func (p *Planner) route(batches []wire.StreamBatch, targets []wire.Target) *wire.Result {
+func (p *Plan) Route(batches []wire.StreamBatch, targets []wire.Target) *wire.Result {
 	for i, target := range targets {
 		if target.Addressing == wire.AsStream || target.Addressing == wire.AsBareName && !target.Keyed {
 			continue
@@ -20,7 +17,7 @@ func (p *Planner) route(batches []wire.StreamBatch, targets []wire.Target) *wire
 		if target.Addressing == wire.AsPartition {
 			name, partition, _ = wire.StreamPartition(name)
 		}
-		row, _, _ := p.topicRow(name)
+		row, _, _ := p.Row(name)
 		partitions := max(int(row.Partitions), 1) // The append itself makes a topic of one partition.
 		switch {
 		case target.Addressing == wire.AsTopic:
@@ -34,20 +31,20 @@ func (p *Planner) route(batches []wire.StreamBatch, targets []wire.Target) *wire
 	return nil
 }
 
-// hasPartitions reports whether a name is that of a topic with more than one.
-func (p *Planner) hasPartitions(name string) bool {
-	row, _, _ := p.topicRow(name)
+// HasPartitions reports whether a name is that of a topic with more than one.
+func (p *Plan) HasPartitions(name string) bool {
+	row, _, _ := p.Row(name)
 	return row.Partitions > 1
 }
 
 // choosePartition keeps an append's records without keys together, and spreads such appends evenly.
-func (p *Planner) choosePartition(target wire.Target, partitions int) int {
+func (p *Plan) choosePartition(target wire.Target, partitions int) int {
 	if target.Keyed {
 		return int(target.KeyHash) % partitions
 	}
 	// The index alone would always give the same partition to appends of as many entries as there are partitions.
 	const oddMultiplier = 0x9e3779b97f4a7c15
-	return int(uint64(p.entries)*oddMultiplier>>33) % partitions
+	return int(uint64(p.log.Entries())*oddMultiplier>>33) % partitions
 }
 
 // RefuseBareName is the answer to a request that would take partition 0 for the whole of a topic.

@@ -1,4 +1,4 @@
-package state
+package topics
 
 import (
 	"tideline/internal/core/topicconfig"
@@ -35,28 +35,28 @@ func (p *policies) count(policy topicconfig.Policy, change int) {
 	}
 }
 
-// HasExpiringTopics reports whether any topic has a limit on its records' age or size.
-func (s *State) HasExpiringTopics() bool { return s.policies.expiring > 0 }
+// HasExpiring reports whether any topic has a limit on its records' age or size.
+func (t *Table) HasExpiring() bool { return t.policies.expiring > 0 }
 
-// HasCompactedTopics reports whether any topic is.
-func (s *State) HasCompactedTopics() bool { return s.policies.compacted > 0 }
+// HasCompacted reports whether any topic is.
+func (t *Table) HasCompacted() bool { return t.policies.compacted > 0 }
 
 // PolicyAt describes the topic in a slot, or reports that the slot is past the last.
-func (s *State) PolicyAt(slot int) (name string, partitions int, policy topicconfig.Policy, found bool) {
-	if slot >= s.topics.Slots() {
+func (t *Table) PolicyAt(slot int) (name string, partitions int, policy topicconfig.Policy, found bool) {
+	if slot >= t.rows.Slots() {
 		return "", 0, policy, false
 	}
-	row := s.topics.At(slot)
+	row := t.rows.At(slot)
 	return row.Name, int(row.Value.Partitions), row.Value.policy, true
 }
 
-// TopicsOutliving is how many topics were told that their records last longer than so many milliseconds.
-func (s *State) TopicsOutliving(age int64) int {
-	p := &s.policies
+// Outliving is how many topics were told that their records last longer than so many milliseconds.
+func (t *Table) Outliving(age int64) int {
+	p := &t.policies
 	if !p.asked || p.age != age {
 		p.asked, p.age, p.outliving = true, age, 0
-		for slot := range s.topics.Slots() {
-			if s.topics.At(slot).Value.policy.PromisedMillis > age {
+		for slot := range t.rows.Slots() {
+			if t.rows.At(slot).Value.policy.PromisedMillis > age {
 				p.outliving++
 			}
 		}
@@ -64,32 +64,20 @@ func (s *State) TopicsOutliving(age int64) int {
 	return p.outliving
 }
 
-// policy is a topic's, as it will be once all that is planned has been applied.
-func (p *Planner) policy(name string) topicconfig.Policy {
-	if planned, found := p.topics[name]; found {
+// Policy is a topic's, as it will be once all that is planned has been applied.
+func (p *Plan) Policy(name string) topicconfig.Policy {
+	if planned, found := p.planned[name]; found {
 		return policyOf(&planned.command.Topic)
 	}
-	return p.state.Policy(name)
+	return p.table.Policy(name)
 }
 
-// mayBeScreened reports whether checkPolicies could refuse a batch for a stream.
-func (p *Planner) mayBeScreened(stream string) bool {
-	if p.state.policies.screening == 0 && len(p.topics)+len(p.tickets.holds) == 0 {
-		return false
-	}
-	name, _, isPartition := wire.StreamPartition(stream)
-	return isPartition && (p.policy(name).ScreensAppends() || p.tickets.isHeld(name))
-}
+// MayScreen reports whether any topic's settings could refuse a batch.
+func (p *Plan) MayScreen() bool { return p.table.policies.screening > 0 || len(p.planned) > 0 }
 
-// checkPolicies returns the refusal of the first of these batches of a request that its topic's settings forbid, or nil.
-func (p *Planner) checkPolicies(request *wire.AppendRequest, batches []wire.StreamBatch) *wire.Result {
-	if refusal := p.Cold().refuseClosed(batches); refusal != nil {
-		return refusal
-	}
-	if refusal := p.Tickets().refuseHeld(batches); refusal != nil && !request.IsPiece() {
-		return refusal
-	}
-	if p.state.policies.screening == 0 && len(p.topics) == 0 || request.IsPiece() {
+// CheckBatches returns the refusal of the first of these batches of a request that its topic's settings forbid, or nil.
+func (p *Plan) CheckBatches(request *wire.AppendRequest, batches []wire.StreamBatch) *wire.Result {
+	if !p.MayScreen() || request.IsPiece() {
 		return nil
 	}
 	for _, part := range batches {
@@ -97,22 +85,22 @@ func (p *Planner) checkPolicies(request *wire.AppendRequest, batches []wire.Stre
 		if !isPartition {
 			continue
 		}
-		policy := p.policy(name)
+		policy := p.Policy(name)
 		if policy.RefusesAppends {
-			if row, _, _ := p.topicRow(name); partition >= len(row.Starts) {
+			if row, _, _ := p.Row(name); partition >= len(row.Starts) {
 				continue // The topic never had this partition.
 			}
 			return new(wire.Refusal(wire.NoTopic, "topic %q was deleted, and an append would bring it back without its partitions and settings: create it again", name))
 		}
 		keyless := policy.Compacted && request.Keyless && (len(request.Batches) == 1 || hasKeylessRecord(part.Batch))
-		if refusal := checkPolicy(name, policy, part.Batch, keyless); refusal != nil {
+		if refusal := CheckPolicy(name, policy, part.Batch, keyless); refusal != nil {
 			return refusal
 		}
 	}
 	return nil
 }
 
-func checkPolicy(topic string, policy topicconfig.Policy, batch wire.Batch, keyless bool) *wire.Result {
+func CheckPolicy(topic string, policy topicconfig.Policy, batch wire.Batch, keyless bool) *wire.Result {
 	if int64(len(batch)) > policy.MaxBatchBytes {
 		return new(wire.Refusal(wire.TooLarge, "the batch has %d bytes, and topic %q has max.message.bytes=%d", len(batch), topic, policy.MaxBatchBytes))
 	}
@@ -127,8 +115,8 @@ func hasKeylessRecord(batch wire.Batch) (found bool) {
 	return found
 }
 
-// changeSettings returns what a request makes of a topic's settings, or its refusal.
-func (p *Planner) changeSettings(old wire.Settings, request *wire.TopicRequest) (wire.Settings, *wire.Result) {
+// ChangeSettings returns what a request makes of a topic's settings, or its refusal.
+func (p *Plan) ChangeSettings(old wire.Settings, request *wire.TopicRequest) (wire.Settings, *wire.Result) {
 	if len(old) == 0 && len(request.Changes) == 0 { // As for most creations.
 		return old, nil
 	}
@@ -141,14 +129,22 @@ func (p *Planner) changeSettings(old wire.Settings, request *wire.TopicRequest) 
 		return nil, &wire.Result{Code: wire.BadSetting, Detail: err.Error()}
 	}
 	// Such a promise stops all deletion, so one user could fill the disks with it. One that was made earlier may stay.
-	allowed := max(p.limits.LeastAgeMillis, topicconfig.PolicyOf(old).PromisedMillis)
-	if (p.limits.DeleteOld || len(p.state.Consents) > 0) && topicconfig.PolicyOf(settings).PromisedMillis > allowed {
+	allowed := max(p.Limits.LeastAgeMillis, topicconfig.PolicyOf(old).PromisedMillis)
+	if (p.Limits.DeleteOld || p.log.MayDeleteOld()) && topicconfig.PolicyOf(settings).PromisedMillis > allowed {
 		return nil, new(wire.Refusal(wire.BadSetting, "with delete_old this cluster is sure to keep a record for only %d ms, so no topic "+
-			"can be compacted or have a longer retention.ms: ask the operator for an archive", p.limits.LeastAgeMillis))
+			"can be compacted or have a longer retention.ms: ask the operator for an archive", p.Limits.LeastAgeMillis))
 	}
-	if kept, expires := p.state.ArchiveTerms.leastMillis(); expires && topicconfig.PolicyOf(settings).PromisedMillis > max(kept, topicconfig.PolicyOf(old).PromisedMillis) {
+	if kept, expires := p.log.ArchiveKeeps(); expires && topicconfig.PolicyOf(settings).PromisedMillis > max(kept, topicconfig.PolicyOf(old).PromisedMillis) {
 		return nil, new(wire.Refusal(wire.BadSetting, "this cluster's archive is sure to keep a record for only %d ms, so no topic "+
 			"can be compacted or have a longer retention.ms", kept))
 	}
 	return settings, nil
+}
+
+// Policy is a topic's.
+func (t *Table) Policy(topic string) topicconfig.Policy {
+	if stored := t.rows.Get(topic); stored != nil {
+		return stored.policy
+	}
+	return topicconfig.PolicyOf(nil)
 }

@@ -1,4 +1,4 @@
-package state
+package cursors
 
 import (
 	"slices"
@@ -14,15 +14,15 @@ import (
 // A renewal is not logged. A new leader counts each lease from when it first looks at it.
 
 // shareShards returns the cursors that a claim or a release changes.
-func (p *Planner) shareShards(request *wire.CursorRequest, now time.Duration) (changed []wire.Cursor, _ *wire.Result) {
+func (p *Plan) shareShards(request *wire.CursorRequest, now time.Duration) (changed []wire.Cursor, _ *wire.Result) {
 	shards := make([]wire.Cursor, request.Shards)
 	holders := make([]string, request.Shards)
 	for i, name := range request.Names() {
-		shards[i] = p.cursor(name)
+		shards[i] = p.Cursor(name)
 		if has := shards[i].Shards; has != 0 && has != request.Shards {
 			return nil, new(wire.Refusal(wire.Invalid, "group %q has %d shards, and not %d", request.Name, has, request.Shards))
 		}
-		holders[i] = p.liveHolder(shards[i], request.Worker, now)
+		holders[i] = p.LiveHolder(shards[i], request.Worker, now)
 	}
 	if request.Action == wire.ClaimShards {
 		takeShare(holders, request.Worker)
@@ -44,22 +44,22 @@ func (p *Planner) shareShards(request *wire.CursorRequest, now time.Duration) (c
 			if refusal := p.checkPosition(shard.Name, request.Position); refusal != nil {
 				return nil, refusal
 			}
-			placeCursor(&shard, request.Position, p.state)
+			p.place(&shard, request.Position)
 		}
-		shard.Generation = p.cursors.nextGeneration()
+		shard.Generation = p.nextGeneration()
 		changed = append(changed, shard)
 	}
 	return changed, nil
 }
 
-// liveHolder is the shard's worker, unless its lease has run out. It renews the lease of the worker that is asking.
-func (p *Planner) liveHolder(shard wire.Cursor, asking string, now time.Duration) string {
+// LiveHolder is the shard's worker, unless its lease has run out. It renews the lease of the worker that is asking.
+func (p *Plan) LiveHolder(shard wire.Cursor, asking string, now time.Duration) string {
 	if shard.Worker == "" {
 		return ""
 	}
-	heard, known := p.cursors.heard[shard.Name]
+	heard, known := p.heard[shard.Name]
 	if !known || shard.Worker == asking {
-		heard, p.cursors.heard[shard.Name] = now, now
+		heard, p.heard[shard.Name] = now, now
 	}
 	if now-heard > shard.Lease {
 		return ""

@@ -1,0 +1,28 @@
+package state
+
+import "tideline/internal/core/wire"
+
+// plannedLog is the Log of every part's plan: all that they may ask of the rest of the planner.
+type plannedLog struct{ p *Planner }
+
+func (l plannedLog) Entries() wire.Index { return l.p.entries }
+
+func (l plannedLog) Outset() wire.Outset { return presentOutset(l.p.state) }
+
+func (l plannedLog) NextOffset(stream string) wire.Offset { return l.p.nextOffset(stream) }
+
+func (l plannedLog) IsUnused(name string) bool { return !isShelfName(name) && hasNoRow(l.p, name) }
+
+func (l plannedLog) IsNewStream(name string) bool { return l.p.isNewStream(name) }
+
+func (l plannedLog) Implied(name string, row wire.Topic) wire.Topic { return l.p.topicOfRow(name, row) }
+
+func (l plannedLog) MayDeleteOld() bool { return len(l.p.state.Consents) > 0 }
+
+func (l plannedLog) ArchiveKeeps() (millis int64, expires bool) {
+	return l.p.state.ArchiveTerms.leastMillis()
+}
+
+func (l plannedLog) AwaitDeletion(topic string) *wire.Result { return l.p.Txns().awaitPiecesFor(topic) }
+
+func (l plannedLog) PlanDeletion(topic string) { l.p.planTopicDeletion(topic) }
