@@ -54,6 +54,7 @@ One that met only published batches passed for even, and took its stretch for wh
 
 librdkafka sends DeleteRecords to the partition's leader and the rest to the controller. Once those differ, its own deletion is a rival on another connection, and the bytes are those of a request that was held up.
 A node could end a connection as soon as a rival touches a topic which that connection has changed. That would spare most of these failures, but it races with calls about other topics, and was not built.
+[It has since been built](../decisions/writes/late-calls-are-judged-by-order.md#fewer-refusals-for-librdkafka), for followers.
 
 **A directory that is a copy of a bucket** may have empty claims, and a restore reports the next segment as `DAMAGE` if it is one. An empty file in a true directory archive is damage, so the refusal stays, and the runbook says what to delete.
 

@@ -22,6 +22,14 @@ func TestClientPythonIsAStaticMemberWithTheConsumerProtocol(t *testing.T) {
 	}
 }
 
+func TestClientPythonAdminsTakeTurnsWithOneTopic(t *testing.T) {
+	c := startCluster(t)
+	got := localtest.Get(execute(c.ctx, nil, "python3", "clients/python/administer.py", strings.Join(c.brokers, ","), "2", "6"))(t)
+	if got != strings.Repeat("round\n", 6) {
+		t.Fatalf("it printed:\n%s", got)
+	}
+}
+
 func TestClientJavaIsToldThatThereAreNoShareGroups(t *testing.T) {
 	c := startCluster(t)
 	c.createTopic("t", 1)

@@ -1,7 +1,9 @@
 package kafka
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/IBM/sarama"
@@ -34,6 +36,25 @@ func TestAChangeThatIsHeldUpOnItsWayDestroysNothingNewer(t *testing.T) {
 			t.Errorf("%T got %+v, the connection then gave %v, and %d entries are left", late, answer, err, len(c.entries(topic)))
 		}
 		localtest.Must(t, c.native.DeleteTopic(c.ctx, topic))
+	}
+}
+
+func TestAFollowerEndsAConnectionOfLibrdkafkasBeforeATrimWouldBeRefusedThere(t *testing.T) {
+	c := startCluster(t)
+	for _, topic := range []string{"orders", "other"} {
+		c.createTopic(topic, 1)
+	}
+	door := c.dial(c.follower())
+	door.ask(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "librdkafka", ClientSoftwareVersion: "2.0.0"})
+	trim := &kmsg.DeleteRecordsRequest{Topics: []kmsg.DeleteRecordsRequestTopic{{Topic: "orders", Partitions: []kmsg.DeleteRecordsRequestTopicPartition{{Offset: -1}}}}}
+	door.ask(trim)
+	localtest.Must(t, c.native.DeleteTopic(c.ctx, "other"))
+	if code := door.ask(trim).(*kmsg.DeleteRecordsResponse).Topics[0].Partitions[0].ErrorCode; code != 0 {
+		t.Fatalf("after another topic's deletion the trim got %d", code)
+	}
+	localtest.Must(t, c.native.DeleteTopic(c.ctx, "orders"))
+	if _, err := door.Read(make([]byte, 1)); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("the connection gave %v", err)
 	}
 }
 

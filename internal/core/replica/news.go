@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
+	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
 )
 
@@ -15,13 +17,17 @@ type news struct {
 }
 
 func (r *Replica) pong(connection Connection, id wire.RequestID) {
+	r.send(connection, r.pongFor(connection, id))
+}
+
+func (r *Replica) pongFor(connection Connection, id wire.RequestID) *wire.Pong {
 	r.sessions[connection].toldFounding = r.node.Founding()
 	leader := r.leader()
 	if r.node.UnheardByLeader() {
 		leader = wire.Member{} // A client takes the name of a leader to mean that writes can be sent here.
 	}
 	wait, _ := r.node.Wait()
-	r.send(connection, &wire.Pong{
+	return &wire.Pong{
 		ID: id, Term: r.node.Term(), Leader: leader.ID, LeaderAddr: leader.Addr, WriteLatency: r.router.writeLatency(),
 		Founding: r.node.Founding(),
 		Wait:     wait,
@@ -32,7 +38,7 @@ func (r *Replica) pong(connection Connection, id wire.RequestID) {
 		Behind:  r.behind(), Stalled: r.node.Stalled(),
 		Crowded: r.crowded(r.sessions[connection]), Clock: r.feed.Clock(),
 		FalseProof: id != 0 && r.sessions[connection].showedFalseProof,
-	})
+	}
 }
 
 // announceLeader tells writers as soon as this node can take their writes again, which spares them the wait for a ping.
@@ -47,6 +53,36 @@ func (r *Replica) announceLeader() {
 	for _, connection := range slices.Sorted(maps.Keys(r.sessions)) {
 		if s := r.sessions[connection]; s.watching && !s.rejected {
 			r.pong(connection, 0)
+		}
+	}
+}
+
+// exposures are those of the sessions that have changed topics.
+type exposures struct {
+	bySession map[Connection]*state.Exposure
+	checked   wire.LogID
+}
+
+func (e *exposures) add(connection Connection, request *wire.TopicRequest) {
+	if exposure := cmp.Or(e.bySession[connection], new(state.Exposure)); exposure.Add(request) {
+		e.bySession[connection] = exposure
+	}
+}
+
+// announceRivals lets a door end a connection before a trim is refused on it. The leader says nothing, since it is Kafka's
+// controller: its clients' creations and deletions would race with the end of their connections.
+func (r *Replica) announceRivals() {
+	e := &r.exposures
+	if len(e.bySession) == 0 || r.node.Role() == wire.Leader || r.state.IsLent() || r.state.LastPrecedent() == e.checked {
+		return
+	}
+	e.checked = r.state.LastPrecedent()
+	for _, connection := range slices.Sorted(maps.Keys(e.bySession)) {
+		if e.bySession[connection].IsOvertakenIn(r.state) {
+			delete(e.bySession, connection)
+			pong := r.pongFor(connection, 0)
+			pong.Overtaken = true
+			r.send(connection, pong)
 		}
 	}
 }

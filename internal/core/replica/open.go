@@ -49,6 +49,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		return nil, ErrRemoved
 	}
 	r := &Replica{parts: parts{config: config, state: state.New(wire.Membership{})}, sessions: make(map[Connection]*session)}
+	r.exposures.bySession = make(map[Connection]*state.Exposure)
 	r.router, r.diskShare, r.users = router{parts: &r.parts, owner: r}, diskShare{parts: &r.parts}, newUserFeed(&r.parts)
 	if config.Cluster.IsRehearsal() {
 		r.jobs.ConfineTo(config.Cluster)

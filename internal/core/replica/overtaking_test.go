@@ -195,3 +195,52 @@ func TestATimedOutGrantUndoesNoRevocationThatChangedNothingBeforeAnElection(t *t
 		t.Errorf("the late grant got %v, and a new one %v", late, fresh)
 	}
 }
+
+func TestAConnectionMayChangeTheTopicThatItHasJustCreated(t *testing.T) {
+	t.Parallel()
+	for way, want := range map[string]wire.Code{
+		"in turn": wire.OK, "after an election": wire.OK,
+		"held up behind the creation": wire.Overtaken, "since made again": wire.Overtaken, "by a client that repeats it": wire.Overtaken,
+	} {
+		c := newTrio(t, nil)
+		c.restart(0, 1, 2)
+		origin := c.connect(1)
+		c.do(t, onTopic(wire.CreateTopic), onTopic(wire.DeleteTopic))
+		origin.Arrived = c.connect(1).Arrived
+		if code := c.throughDoor(t, onTopic(wire.CreateTopic), origin); code != wire.OK {
+			t.Fatalf("%s: the creation got %v", way, code)
+		}
+		switch origin.Repeats = way == "by a client that repeats it"; way {
+		case "after an election":
+			c.changeLeader(t)
+		case "since made again":
+			c.do(t, onTopic(wire.DeleteTopic))
+			c.do(t, onTopic(wire.CreateTopic))
+		}
+		if way != "held up behind the creation" {
+			origin.Arrived = c.connect(1).Arrived
+		}
+		if got := c.throughDoor(t, onTopic(wire.DeleteTopic), origin); got != want {
+			t.Errorf("%s: the deletion got %v", way, got)
+		}
+	}
+}
+
+func TestARevocationThatFoundNothingIsARivalOnlyForWhomItNamed(t *testing.T) {
+	t.Parallel()
+	for _, whom := range []string{"the user", "everybody", "another"} {
+		staff := newStaffed(t, 1)
+		check(t, staff.Wait(2*time.Second))
+		name := staff.users[0].Name
+		named := map[string]string{"the user": name, "another": "another"}[whom]
+		grant := staff.request(wire.ChangeUsers{Put: []*wire.User{{Name: name, Append: []string{"*"}}}})
+		revocation := staff.request(wire.ChangeUsers{})
+		grant.Aspect, revocation.Aspect, revocation.Others = wire.Grants, wire.Revocations, []string{named}
+		c := &trio{T: t, Cluster: staff.Cluster}
+		origin := c.connect(1)
+		c.do(t, revocation)
+		if got := c.throughDoor(t, grant, origin); (got == wire.OK) != (named == "another") {
+			t.Errorf("after a revocation from %q the grant got %v", named, got)
+		}
+	}
+}

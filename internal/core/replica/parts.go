@@ -34,6 +34,7 @@ type parts struct {
 	expander   *frameref.Receiver
 	diskShare  diskShare
 	users      userFeed
+	exposures  exposures
 
 	directory
 	replies []ToClient

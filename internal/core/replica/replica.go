@@ -202,6 +202,7 @@ func (r *Replica) Flush(now Now) *Effects {
 		current := applyAndDecide(r)
 		r.router.advanceHandovers()
 		r.announceLeader()
+		r.announceRivals()
 		if r.announceLag(); current {
 			r.feed.Advance()
 			r.edges.advance(&r.parts)

@@ -192,6 +192,7 @@ func (r *Replica) endSession(connection Connection) {
 		}
 		r.feed.Close(s.reader)
 		delete(r.sessions, connection)
+		delete(r.exposures.bySession, connection)
 	}
 }
 

@@ -60,6 +60,8 @@ func (r *router) takeWrite(s *session, w stretch) {
 	if request, isAppend := w.whole(0).(*wire.AppendRequest); isAppend && request.ToTopic {
 		s.date(&request.RetryHints)
 		r.fillInSighting(s, request)
+	} else if change, isTopic := w.whole(0).(*wire.TopicRequest); isTopic {
+		r.exposures.add(w.origin().connection, change)
 	}
 	r.admit(w, r.now-s.openedAt <= youngConnection)
 }

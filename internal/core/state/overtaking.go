@@ -41,6 +41,7 @@ func (o Overtaking) check(request wire.Write) *wire.Result {
 	undone := rivalsOf(request)
 	isOvertaken := o.hasAny(undone, &origin)
 	if r, isTopic := request.(*wire.TopicRequest); isTopic && isOvertaken { // Only now, since the topic's row is dear to look up.
+		origin.Proven = laterOf(origin.Proven, o.ownCreation(r.Name, &origin))
 		isOvertaken = o.hasAny(stakes(o).narrow(undone, r), &origin)
 	}
 	if !isOvertaken {
@@ -48,6 +49,20 @@ func (o Overtaking) check(request wire.Write) *wire.Result {
 	}
 	return new(wire.Refusal(wire.Overtaken, "this request may have been held up, and could undo another client's later change: "+
 		"nothing was done, so send it again if it is still wanted"))
+}
+
+// ownCreation is where the call's own connection created its topic, if it did so before the call arrived. Earlier calls were about
+// another topic of that name, so they are no rivals. It is only for clients that repeat nothing, since a refusal costs the rest nothing.
+func (o Overtaking) ownCreation(topic string, origin *wire.CallOrigin) (none wire.LogID) {
+	key := topicSubject(topic).key() + created
+	creation := o.planner.precedents.find(key)
+	if creation.latest == none {
+		creation = o.planner.state.precedents.find(key)
+	}
+	if origin.Repeats || creation.connection != origin.Connection || creation.latest.Compare(origin.Arrived) > 0 {
+		return none
+	}
+	return creation.latest
 }
 
 func (o Overtaking) hasAny(undone rivals, origin *wire.CallOrigin) bool {

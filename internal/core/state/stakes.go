@@ -244,7 +244,7 @@ func accountSubject(name string, aspect wire.Aspect) subject {
 	return subject("account\x00" + name + "\x00" + string(rune(aspect)))
 }
 
-// anyAccount stands for those of a call that names too many, or that found some as it wanted them and so leaves them out.
+// anyAccount stands for those of a call that names too many, or none.
 const anyAccount = ""
 
 func accountsIn(change *wire.ChangeUsers) []string {
@@ -263,11 +263,11 @@ func resourcesIn(r *wire.UsersRequest) (parts []uint64) {
 }
 
 func (s stakes) userDeeds(r *wire.UsersRequest) (keys []uint64) {
-	names := accountsIn(&r.Change)
+	names := append(accountsIn(&r.Change), r.Others...)
 	switch {
 	case r.Change.Imports != 0:
 		return nil
-	case len(names) == 0 || r.ReachesOthers || len(names)*max(len(r.Resources), 1) > mostParts:
+	case len(names) == 0 || len(names)*max(len(r.Resources), 1) > mostParts:
 		names = []string{anyAccount}
 	case r.Aspect == wire.AnyAspect: // To add a user is no rival of the first grants that follow.
 		names = slices.DeleteFunc(names, func(name string) bool { return s.planner.state.Users.Find(name) == nil })

@@ -170,6 +170,9 @@ func TestAMessageWithAFlippedBitOrCutShortIsRefused(t *testing.T) {
 				t.Fatalf("%T decodes with bit %d flipped", message, bit)
 			}
 		}
+		if _, isPong := message.(*Pong); isPong {
+			data = data[:len(data)-1] // An older release does not send its last field.
+		}
 		for end := MessageHeaderBytes; end < len(data); end++ {
 			c := Codec{data: data[MessageHeaderBytes:end], decoding: true}
 			if codeMessage(&c, new(Message)); c.finish() == nil {

@@ -120,6 +120,8 @@ type Pong struct {
 	FalseProof   bool  // The proof in the ping does not verify.
 	Clock        int64 // As in Entries.
 	Wait         Wait  // Why there is no leader, if the replica knows.
+	// Overtaken comes unasked, to a door whose connection has changed a topic which another has since deleted or emptied. See CallOrigin.
+	Overtaken bool
 }
 
 // TrickleTime is how long one message must take to cross a link, for that link to count as slow.
@@ -186,4 +188,7 @@ func (p *Pong) Fields(c *Codec) {
 	c.Bool(&p.FalseProof)
 	Int(c, &p.Clock)
 	p.Wait.Fields(c)
+	if c.More() {
+		c.Bool(&p.Overtaken)
+	}
 }

@@ -213,11 +213,11 @@ type UsersRequest struct {
 	Aspect  Aspect
 	// Resources has a checksum of each name that a grant or revocation is about. If it is empty, the call may be about any.
 	Resources []uint32
-	// ReachesOthers says that a revocation is also about accounts which Change leaves out, since they had nothing to lose.
-	ReachesOthers bool
+	// Others are accounts that a revocation is also about, and that Change leaves out since they had nothing to lose. "" stands for all.
+	Others []string
 }
 
-// MaxResources bounds UsersRequest.Resources.
+// MaxResources bounds UsersRequest.Resources, and its Others.
 const MaxResources = 8
 
 // Aspect says what a call does to the accounts that it changes. Calls of different aspects do not undo each other, but for
@@ -356,7 +356,8 @@ func (r *UsersRequest) Fields(c *Codec) {
 	Uint(c, &r.Aspect)
 	Each(c, &r.Resources, Uint)
 	c.Require(len(r.Resources) <= MaxResources)
-	c.Bool(&r.ReachesOthers)
+	Each(c, &r.Others, (*Codec).Text)
+	c.Require(len(r.Others) <= MaxResources)
 	r.Version.Fields(c)
 	r.Change.Fields(c)
 }

@@ -74,6 +74,36 @@ The simulator's Kafka client now gives up creations, deletions and commits that 
 
 [It found](../../reviews/late-requests-and-erasures.md) that a late erasure by HTTP still aborted newer transactions, and that a revocation from several users left some of them open to a late grant. Both are fixed.
 
+## Fewer refusals for librdkafka
+
+That test also found that librdkafka failed calls which 122d1224 had served (late-6). By its source, no answer and no hang-up makes it repeat an admin call, and it keeps its connection after a call's own `request_timeout`.
+So a refusal always reaches the program, and no probe shows that the caller still waits. Three changes refuse less, and none rests on a timer:
+
+- **A connection's own creation of a topic dates its later calls about that topic,** if they arrived after it. What came earlier was about another topic of that name. Clients that repeat their calls keep the stricter rule.
+- **A follower ends a connection of librdkafka's once another deletes or empties a topic that it has changed** (`state/exposure.go`). The leader does not, since the next creation would race with the close.
+- **A revocation that finds nothing is a rival only for the users that it names.** It had been one for all.
+
+`test/kafka/clients/python/administer.py` makes five calls in each round. These are failed calls on five replicas, in one run each:
+
+| who | rounds | before | after | by which change |
+| --- | --- | --- | --- | --- |
+| one client | 10 | 0 | 0 | |
+| two clients, by turns with one topic | 12 | 10 | 0 | the first |
+| the same, with 0.6 s between rounds | 8 | 6 | 0 | the first |
+| one client, with four restarts of the leader | 10 | 6 | 0 | the second |
+| two clients by turns, with those restarts | 10 | 9 | 5 | both |
+
+In the last row librdkafka connects again as soon as it is hung up on. That connection has changed nothing, so it is not ended when the other client deletes the topic.
+A grant after `tideline user change` of another user, which a test had reported, did not fail in four variants, even before these changes. It does after a change of the same user, which may have been meant to revoke.
+
+| option | why not |
+| --- | --- |
+| Serve the call if its connection is still open after a pause | With a short `request_timeout`, a call that was given up keeps its connection for a minute. |
+| Name the controller as every partition's leader | librdkafka keeps the old leader in its cache, and sends DeleteRecords there without asking. |
+| End every idle connection of librdkafka's at each deletion | Each producer keeps one, and would log an error and log in again. |
+
+None of these was built. The first change has a price: if a creation and a deletion are both given up, and then held up *separately*, the deletion can take what was appended between their arrivals.
+
 ## What is left
 
 Kafka's protocol cannot show that a call which nobody repeats or contradicts was given up, so it can still take effect late, as in Kafka. That is why `broker/neglect.go` stays for deletions of topics and records, and only for those.

@@ -350,7 +350,10 @@ func (c *Conn) FromReplica(now time.Duration, reply wire.Message) {
 		c.welcome = welcome
 		return
 	}
-	if pong, ok := reply.(*wire.Pong); ok {
+	if pong, ok := reply.(*wire.Pong); ok && pong.Overtaken {
+		retire(c)
+		return
+	} else if ok {
 		c.observePong(pong)
 		return
 	}

@@ -81,6 +81,13 @@ func sendAway(c *Conn) {
 	}
 }
 
+// retire ends a connection on which a trim would now be refused, if that would fail the client's call. librdkafka connects again for its next.
+func retire(c *Conn) {
+	if c.client.RepeatsNoAdminCall() {
+		c.leaving = errOvertaken
+	}
+}
+
 // mayBeOvertaken reports whether the coordinator has turned down a change by somebody who is not a member, with the code that stands for that.
 func mayBeOvertaken(request kmsg.Request, response kmsg.Response) bool {
 	code := protocol.GroupCode(wire.Overtaken)

@@ -42,7 +42,7 @@ func administerUsers(c *Conn, x *exchange) {
 		}
 		change = cmp.Or(change, access.NoChange(catalog.Users))
 		change.Aspect, change.Resources = aspects[kmsg.Key(x.Body.Key())], useradmin.Resources(x.Body)
-		change.ReachesOthers = useradmin.ReachesOthers(x.Body, &change.Change)
+		change.Others = useradmin.Others(x.Body, &change.Change)
 		c.write(x, change, func(result *wire.Result) {
 			switch {
 			case result.Code == wire.ConditionFailed:

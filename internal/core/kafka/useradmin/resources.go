@@ -2,10 +2,12 @@ package useradmin
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/core/access"
+	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/core/wire"
 )
 
@@ -36,17 +38,25 @@ func Resources(request kmsg.Request) (checksums []uint32) {
 	return checksums
 }
 
-// ReachesOthers is for wire.UsersRequest too. A user who lacked the right may still have a grant of it on its way.
-func ReachesOthers(request kmsg.Request, change *wire.ChangeUsers) bool {
+// Others is for wire.UsersRequest too. A user who lacked the right may still have a grant of it on its way.
+func Others(request kmsg.Request, change *wire.ChangeUsers) (names []string) {
 	deletion, isDeletion := request.(*kmsg.DeleteACLsRequest)
 	if !isDeletion {
-		return false
+		return nil
 	}
-	changed := make(map[string]bool, len(change.Put))
+	seen := make(map[string]bool, len(change.Put))
 	for _, user := range change.Put {
-		changed[principalPrefix+user.Name] = true
+		seen[user.Name] = true
 	}
-	return slices.ContainsFunc(deletion.Filters, func(f kmsg.DeleteACLsRequestFilter) bool {
-		return f.Principal == nil || !changed[*f.Principal]
-	})
+	for _, f := range deletion.Filters {
+		name := strings.TrimPrefix(protocol.Text(f.Principal), principalPrefix)
+		if seen[name] {
+			continue
+		}
+		if len(names) == wire.MaxResources || wire.CheckUserName(name) != nil {
+			return []string{""}
+		}
+		seen[name], names = true, append(names, name)
+	}
+	return names
 }
