@@ -1,8 +1,9 @@
 // Package cleaner compacts topics, and frees the room of removed entries. Both are passes that copy what is live to the log's end
 // (package packs), so a pass that is cut short at any point leaves only garbage.
 //
-//   - leader.go makes a follower the cleaner, and proposes its packs unless they are stale.
-//   - pass.go is that follower's side of a pass: a job reads, the packs go to the leader one at a time, and the state shows each one's commit.
+//   - leader.go makes a follower the cleaner, and proposes its packs unless they are stale, at a pace that appends can bear. They wait in lane.go.
+//   - pass.go is that follower's side of a pass: a job reads while a window of packs is on its way, and the state shows each one's commit.
+//     read_ahead.go and memo.go keep that job from waiting for the archive.
 //   - compaction.go finds the partitions that are due, and compact.go is the job that keeps each key's last record.
 //   - collection.go takes the whole log's start through its stages: sample.go judges whether enough of it is dead, and collect.go is
 //     the job that copies the rest. Its segments are then deleted as under any rule, by package upkeep.
@@ -31,6 +32,8 @@ const (
 	sliceRows, slicePause = 256, 5 * time.Millisecond
 	// One job reads about stepPacks' worth of the log.
 	stepPacks = 16
+	// A pass has up to windowPacks on their way to being committed.
+	windowPacks = 32
 )
 
 // Config is the cleaner's sizes and times.
@@ -49,6 +52,8 @@ type Config struct {
 
 // period is the time between orders, between tries to send a pack, and between sweeps of the topics.
 func (c *Config) period() time.Duration { return min(time.Second, c.Pause/2) }
+
+func (c *Config) stepBytes() int { return stepPacks * c.PackBytes }
 
 // Disk is the replica's copy of the log.
 type Disk interface {
@@ -71,6 +76,8 @@ type Parts struct {
 	Room func() int64
 	// Present is a moment that a majority's clocks have reached, or zero.
 	Present func() wire.Moment
+	// RestAfter is how long to leave the live log alone after taking so many bytes of its path.
+	RestAfter func(bytes int) time.Duration
 }
 
 // Cleaner is one replica's part in cleaning.
@@ -78,6 +85,7 @@ type Cleaner struct {
 	Parts
 	config  Config
 	now     time.Duration
+	wakeAt  time.Duration
 	leading *leading // Nil unless it leads.
 
 	order       wire.CleanOrder
@@ -109,7 +117,7 @@ func (c *Cleaner) Receive(from wire.NodeID, body wire.Body) {
 		}
 	case *wire.Pack:
 		if l := c.leading; l != nil && from == l.worker {
-			l.offered = body
+			l.laneOf(body).offer(body)
 		}
 	}
 }
@@ -120,6 +128,7 @@ func (c *Cleaner) report() { c.tell(c.Node.Leader(), &wire.CleanReport{Seal: c.c
 func (c *Cleaner) tell(to wire.NodeID, body wire.Body) {
 	if to == c.config.Node {
 		c.Receive(to, body)
+		c.wakeBy(c.now + time.Microsecond)
 	} else {
 		c.Node.Send(to, body)
 	}
@@ -138,6 +147,20 @@ func (c *Cleaner) Advance(now time.Duration) {
 	} else if now > c.leaseEndsAt+keptPeriods*c.config.period() {
 		c.compaction, c.collection, c.starts.found = compaction{}, collection{}, nil
 	}
+}
+
+func (c *Cleaner) wakeBy(at time.Duration) {
+	if at > c.now && (at < c.wakeAt || c.wakeAt <= c.now) {
+		c.wakeAt = at
+	}
+}
+
+// WakeAt is when the first of its rests ends, if that is before a limit.
+func (c *Cleaner) WakeAt(now, limit time.Duration) time.Duration {
+	if c.wakeAt > now {
+		return min(c.wakeAt, limit)
+	}
+	return limit
 }
 
 // savedBefore is how many entries the log is sure to have had so many milliseconds ago.

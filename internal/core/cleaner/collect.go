@@ -2,7 +2,6 @@ package cleaner
 
 import (
 	"cmp"
-	"slices"
 
 	"tideline/internal/core/state"
 	"tideline/internal/core/storage/index"
@@ -60,10 +59,21 @@ type collector struct {
 	end     index.Place   // Of what has been written.
 	finders map[string]*packs.Finder
 
-	packsCopied int
-	listed      []index.Pointer // The next packs of the old base.
+	// The old base's packs lie up to baseEnd, and the next from packAt on.
+	packAt, baseEnd wire.Position
 
+	readAhead readAhead
+	memo      memo
 	standIns
+}
+
+func (c *collector) isInOldBase() bool { return c.copied != c.view.Base.End }
+
+func (c *collector) prepare(cleaner *Cleaner) bool {
+	if c.isInOldBase() {
+		return c.readAhead.reach(cleaner, max(c.packAt, c.view.Moved).Segment(), c.baseEnd.Segment(), index.Tree{}, &c.memo)
+	}
+	return c.readAhead.reach(cleaner, c.at.Segment(), c.cut.Segment()-1, c.view.Tree, &c.memo)
 }
 
 func (c *collector) step(reader *store.Reader) error {
@@ -71,11 +81,11 @@ func (c *collector) step(reader *store.Reader) error {
 	if len(c.finders)*packs.ItemsPerPack > mostHeldItems || c.finders == nil {
 		c.finders = make(map[string]*packs.Finder)
 	}
-	switch {
+	switch c.memo.beginStep(reader, c.at); {
 	case c.relisting != nil:
 		return c.stepRelisting(reader, &c.view, stepPacks*c.writer.PackBytes)
-	case c.copied != c.view.Base.End:
-		return c.copyPack(reader)
+	case c.isInOldBase():
+		return c.copyPacks()
 	case c.rebuild != nil:
 		return c.stepRebuild(reader, stepPacks*c.writer.PackBytes)
 	case c.at < c.cut:
@@ -91,7 +101,7 @@ func (c *collector) skipExpired(floor wire.Position) wire.Position {
 		c.view.Moved, c.rebuild = floor, nil
 	}
 	if c.view.Floor = floor; floor >= c.baseCut { // The old base has nothing else, and its own packs may be gone.
-		c.view.Base, c.view.Whole, c.copied, c.listed, c.relisting = index.Tree{}, index.Tree{}, index.Place{}, nil, nil
+		c.view.Base, c.view.Whole, c.copied, c.relisting = index.Tree{}, index.Tree{}, index.Place{}, nil
 	}
 	if floor > c.at {
 		c.at, c.ahead = floor, nil
@@ -99,31 +109,26 @@ func (c *collector) skipExpired(floor wire.Position) wire.Position {
 	return c.view.Moved
 }
 
-// nextPack finds the old base's first pack that has not been copied. Each walk from the root costs several reads, so the longer
-// the base turns out to be, the more packs a walk lists.
-func (c *collector) nextPack(source index.Source) (index.Pointer, error) {
-	const copiedForEachListed = 512
-	if len(c.listed) == 0 {
-		err := c.view.Base.Walk(index.Walk{
-			Source: source, Wanted: func(end index.Place) bool { return end.Index > c.copied.Index || end.Offset > c.copied.Offset },
-			Visit: func(p index.Pointer) bool {
-				c.listed = append(c.listed, p)
-				return len(c.listed) <= c.packsCopied/copiedForEachListed
-			},
-		})
-		if len(c.listed) == 0 {
-			return index.Pointer{}, err
-		}
-	}
-	return c.listed[0], nil
+// copyPacks goes on through the old base, as far as the end of a segment.
+func (c *collector) copyPacks() (trouble error) {
+	segment, left := c.packAt.Segment(), stepPacks
+	err := c.view.Base.Walk(index.Walk{
+		Source: &c.memo, Wanted: func(end index.Place) bool { return end.Index > c.copied.Index || end.Offset > c.copied.Offset },
+		Visit: func(pack index.Pointer) bool {
+			if c.packAt = pack.At; pack.At.Segment() != segment || left == 0 {
+				return false
+			}
+			if left, trouble = left-1, c.copyPack(pack); trouble == nil {
+				c.copied = pack.End
+			}
+			return trouble == nil
+		},
+	})
+	return cmp.Or(trouble, err)
 }
 
-func (c *collector) copyPack(source *store.Reader) error {
-	next, err := c.nextPack(source)
-	if err != nil {
-		return err
-	}
-	items, err := c.itemsOf(source, next)
+func (c *collector) copyPack(pack index.Pointer) error {
+	items, err := c.itemsOf(pack)
 	if err != nil {
 		return err
 	}
@@ -134,29 +139,26 @@ func (c *collector) copyPack(source *store.Reader) error {
 			items[i] = item.Removed(wire.CauseTrimmed)
 		}
 	}
-	pieces, err := fetch(source, items)
+	pieces, err := fetch(&c.memo, items)
 	var losses packs.LossReader
 	for i := 0; err == nil && i < len(pieces); i++ {
 		pieces[i].losses, err = losses.In(pieces[i].Item)
 	}
-	if err == nil {
-		err = c.write(source, pieces)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		c.copied, c.listed, c.packsCopied = next.End, c.listed[1:], c.packsCopied+1
-	}
-	return err
+	return c.write(&c.memo, pieces)
 }
 
 func (c *collector) copyFrames(reader *store.Reader) error {
 	var err error
 	if len(c.ahead) == 0 {
 		c.at = reader.GivenUp.Skip(c.at)
-		if c.ahead, err = readFrames(reader, c.at, stepPacks*c.writer.PackBytes); err != nil {
-			return err
+		if c.ahead = c.memo.heldFrom(c.at); len(c.ahead) == 0 {
+			c.ahead, err = readFrames(reader, c.at, stepPacks*c.writer.PackBytes)
 		}
-		if leftover := slices.IndexFunc(c.ahead, func(f wire.Frame) bool { return isGivenUp(reader, f.Start()) }); leftover > 0 {
-			c.ahead = c.ahead[:leftover]
+		if err != nil {
+			return err
 		}
 	}
 	frames := c.ahead
@@ -172,7 +174,7 @@ func (c *collector) copyFrames(reader *store.Reader) error {
 		}
 		var pieces []piece
 		if pieces, err = piecesOf(frames[i], c.end.Time, latest); err == nil {
-			err = c.write(reader, pieces)
+			err = c.write(&c.memo, pieces)
 		}
 		if err == nil {
 			c.at, c.ahead = frames[i].End(), frames[i+1:]

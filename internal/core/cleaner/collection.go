@@ -183,7 +183,8 @@ func (k *collection) copy(c *Cleaner) {
 		k.fates.special[one.Stream] = fate
 	}
 	job := &collector{view: c.State.View(""), fates: k.fates, writer: &k.pass.writer, cut: k.pass.head.Began, at: c.State.Deleted.Start()}
-	job.baseCut = c.State.Cleaning.Whole.Began
+	job.baseCut, job.baseEnd = c.State.Cleaning.Whole.Began, c.State.Cleaning.Whole.Tree.LastAt()
+	job.packAt = job.baseCut
 	job.relisting = packs.NewRelisting(c.State.Cleaning.Whole, c.State.GivenUp, job.view.Moved)
 	c.starts.from = c.starts.next
 	k.stage, k.fates, k.pass.job = copying, nil, job

@@ -9,6 +9,9 @@ import (
 	"tideline/internal/core/wire"
 )
 
+// leastItemBytes is what even the smallest batch takes of a step.
+const leastItemBytes = 128
+
 // keyHash stands for a key. A user chooses keys, so only a strong hash keeps one from superseding another.
 type keyHash [16]byte
 
@@ -35,8 +38,11 @@ type compactor struct {
 	offset  wire.Offset // How far it has copied, too.
 	// lostPacks is set only if the base is to be kept without those. Otherwise the stream is better read from its own index.
 	lostPacks wire.Spans
+	memo      memo
 	standIns
 }
+
+func (*compactor) prepare(*Cleaner) bool { return true }
 
 func (c *compactor) step(reader *store.Reader) error {
 	if c.relisting != nil {
@@ -45,7 +51,8 @@ func (c *compactor) step(reader *store.Reader) error {
 	if c.rebuild != nil {
 		return c.stepRebuild(reader, stepPacks*c.writer.PackBytes)
 	}
-	err := c.compactSome(reader)
+	c.memo.beginStep(reader, 0)
+	err := c.compactSome(&c.memo)
 	if lost, isLost := err.(*index.LostBlock); isLost {
 		if c.beginRebuild(reader, &c.view, lost); c.rebuild != nil {
 			return nil
@@ -61,7 +68,7 @@ func (c *compactor) skipExpired(floor wire.Position) wire.Position {
 	return c.view.Moved
 }
 
-func (c *compactor) compactSome(source *store.Reader) error {
+func (c *compactor) compactSome(source *memo) error {
 	if !c.copying {
 		return c.noteKeys(source)
 	}
@@ -69,7 +76,7 @@ func (c *compactor) compactSome(source *store.Reader) error {
 	if err != nil {
 		return err
 	}
-	for i := 0; i < len(pieces) && len(c.writer.Ready) < stepPacks; i++ {
+	for i := 0; i < len(pieces) && len(c.writer.Ready) < 2*stepPacks; i++ {
 		parts := pieces[i : i+1]
 		if gap := &pieces[i]; gap.IsGap() {
 			gap.First, gap.FirstOffset = max(gap.First, c.at), max(gap.FirstOffset, c.offset)
@@ -87,7 +94,7 @@ func (c *compactor) compactSome(source *store.Reader) error {
 	return nil
 }
 
-func (c *compactor) noteKeys(source *store.Reader) error {
+func (c *compactor) noteKeys(source *memo) error {
 	pieces, err := c.next(source, c.end, c.aged)
 	for i := 0; err == nil && i < len(pieces) && len(c.latest) < c.maxKeys; i++ {
 		if offset := pieces[i].FirstOffset; !pieces[i].IsGap() {
@@ -124,18 +131,18 @@ func (c *compactor) judgeIn(batch packs.Item) func(wire.Offset, *wire.RawRecord)
 }
 
 // next reads a step's worth of the items that end after one index, and by another.
-func (c *compactor) next(source *store.Reader, after, by wire.Index) ([]piece, error) {
-	const leastItemBytes = 128
+func (c *compactor) next(source *memo, after, by wire.Index) ([]piece, error) {
 	if after >= by {
 		return nil, nil
 	}
+	source.scout(&c.view, after, by, stepPacks*c.writer.PackBytes)
 	var items []packs.Item
 	budget, walker := stepPacks*c.writer.PackBytes, packs.Walker{Source: source, StandIns: c.made, GivenUp: c.lostPacks}
 	take := func(item packs.Item) bool {
 		if item.End.Index > by {
 			return false
 		}
-		if !item.IsGap() && item.End.Index > c.view.Base.End.Index && isGivenUp(source, item.At) {
+		if !item.IsGap() && item.End.Index > c.view.Base.End.Index && isGivenUp(source.Reader, item.At) {
 			item = item.Removed(wire.CauseLost)
 		}
 		if cause := c.causeOf(item.FirstOffset, item.End.Offset); cause != wire.Live && (!item.IsGap() || item.Cause == wire.CauseLost) {

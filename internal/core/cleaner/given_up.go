@@ -14,10 +14,10 @@ import (
 func isGivenUp(reader *store.Reader, at wire.Position) bool { return reader.GivenUp.Overlaps(at, at+1) }
 
 // itemsOf lists the next pack of the old base. One that was given up had the only copy of its entries.
-func (c *collector) itemsOf(reader *store.Reader, pack index.Pointer) ([]packs.Item, error) {
+func (c *collector) itemsOf(pack index.Pointer) ([]packs.Item, error) {
 	switch {
-	case !isGivenUp(reader, pack.At):
-		return packs.ReadDirectory(reader, pack)
+	case !isGivenUp(c.memo.Reader, pack.At):
+		return packs.ReadDirectory(&c.memo, pack)
 	case pack.End.Index == c.end.Index:
 		return nil, nil
 	}
@@ -30,7 +30,7 @@ func (c *collector) itemsOf(reader *store.Reader, pack index.Pointer) ([]packs.I
 // adds gaps for all before those: what the operator's rule has deleted, and what was given up.
 func (c *collector) walkTo(reader *store.Reader, frames []wire.Frame) (times []int64, err error) {
 	first, end := frames[0].FirstIndex(), frames[len(frames)-1].EndIndex()
-	walker, from := packs.Walker{Source: reader, StandIns: c.made}, c.end.Index
+	walker, from := packs.Walker{Source: &c.memo, StandIns: c.made}, c.end.Index
 	if from >= end {
 		return nil, nil
 	}

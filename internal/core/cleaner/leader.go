@@ -16,9 +16,16 @@ type leading struct {
 	heardAt, orderAt time.Duration
 	applied          wire.Position // At the last order.
 	sealBefore       wire.Segment
-	offered          *wire.Pack
-	// proposedTo is where the last pack's frame ends. Only one is in flight, so the state alone can judge the next.
-	proposedTo wire.Position
+
+	collection, compaction lane
+	restUntil              time.Duration
+}
+
+func (l *leading) laneOf(pack *wire.Pack) *lane {
+	if pack.Stream == "" {
+		return &l.collection
+	}
+	return &l.compaction
 }
 
 func (c *Cleaner) lead() {
@@ -57,28 +64,54 @@ func (c *Cleaner) SealIsDue() bool {
 	return c.leading != nil && c.Node.Log().Last().End.Segment() < c.leading.sealBefore
 }
 
+// nextPack is nil if none may be proposed yet. The lanes take turns.
+func (c *Cleaner) nextPack() *wire.Pack {
+	l, applied := c.leading, c.State.LogID.End
+	if l == nil || l.term != c.Node.Term() {
+		return nil
+	}
+	whole, own := l.collection.next(&c.State.Cleaning, applied), l.compaction.next(&c.State.Cleaning, applied)
+	switch {
+	case whole == nil && own == nil:
+		return nil
+	case applied < max(l.collection.proposedTo, l.compaction.proposedTo) && c.roomForPacks() == 0: // The state must count what uses the last room.
+		return nil
+	case own == nil || applied < l.collection.aloneTo || whole != nil && l.collection.proposedTo < l.compaction.proposedTo:
+		return whole
+	}
+	return own
+}
+
 // WantedRoom is the room on disk of the next pack's frame, or 0 if there is none.
 func (c *Cleaner) WantedRoom() int {
-	if c.leading == nil || c.leading.offered == nil {
-		return 0
+	const blockBytes = 4 << 10
+	if pack := c.nextPack(); pack != nil {
+		return wire.WholeBlocks(wire.StampBytes + wire.FrameHeaderBytes + pack.Size() + blockBytes)
 	}
-	const blockBytes = 2 << 10
-	return wire.WholeBlocks(wire.StampBytes + wire.FrameHeaderBytes + c.leading.offered.Size() + blockBytes)
+	return 0
+}
+
+// isResting is false once the log has taken twice a pack's bytes since the last. A collection for room copies at most half of what it
+// passes over, so at that pace it keeps up, however strained the commits are.
+func (c *Cleaner) isResting(now time.Duration, pack *wire.Pack) bool {
+	l := c.leading
+	grown := c.Node.Log().Last().End - max(l.collection.proposedTo, l.compaction.proposedTo)
+	return now < l.restUntil && grown < 2*wire.Position(len(pack.Data))
 }
 
 // Propose has the next pack proposed in a frame of its own, if there is one that is still right. It reports whether there was.
-func (c *Cleaner) Propose(planner *state.Planner, propose func(*wire.Pack)) bool {
-	l := c.leading
-	if l == nil || l.offered == nil || l.term != c.Node.Term() || c.State.LogID.End < l.proposedTo {
+func (c *Cleaner) Propose(now time.Duration, planner *state.Planner, propose func(*wire.Pack)) bool {
+	next := c.nextPack()
+	if next == nil || c.isResting(now, next) {
 		return false
 	}
-	pack, cleaning := *l.offered, &c.State.Cleaning
+	pack, cleaning, l, lane := *next, &c.State.Cleaning, c.leading, c.leading.laneOf(next)
 	fitsAFrame := c.WantedRoom() <= wire.MaxFrameBytes // Sealing a larger one would stop every leader in turn.
-	if l.offered = nil; !fitsAFrame || !c.admits(&pack, planner) {
+	if lane.take(); !fitsAFrame || !c.admits(&pack, planner) {
 		return false
 	}
-	if tree := &cleaning.PassOf(pack.Stream).Tree; pack.Number > 0 && tree.Loose() >= packs.Fanout {
-		pack.Block = tree.Pack(packs.Fanout)
+	if tree := &cleaning.PassOf(pack.Stream).Tree; pack.Number > 0 && tree.Loose() >= packs.Fanout && c.State.LogID.End >= lane.blockTo {
+		pack.Block = tree.Pack(packs.Fanout + 2*windowPacks)
 	}
 	if pack.Stream == "" && pack.Number == 0 && pack.Erasures > cleaning.Erasures.Collected {
 		pack.Began = (c.Node.Log().Last().End.Segment() + wire.Segment(c.config.TaintedSegments)).Start()
@@ -87,7 +120,10 @@ func (c *Cleaner) Propose(planner *state.Planner, propose func(*wire.Pack)) bool
 		pack.Owner = planner.Topics().OwnerOf(topic)
 	}
 	propose(&pack)
-	l.proposedTo = c.Node.Log().Last().End
+	lane.noteProposed(&pack, c.Node.Log().Last().End)
+	rest := c.RestAfter(len(pack.Data))
+	l.restUntil = min(max(l.restUntil, now-rest), now) + rest
+	c.wakeBy(l.restUntil)
 	return true
 }
 

@@ -11,13 +11,17 @@ import (
 
 // pass is the cleaner's side of the making of a base. While a job runs, only that may touch the writer.
 type pass struct {
-	head     wire.Pack // The writer's template, as of the next pack to be committed.
-	writer   packs.Writer
+	head   wire.Pack // The writer's template, as of the next pack to be committed.
+	writer packs.Writer
+	// queue is the packs from that one on. So many have been sent, and are sent again at resendAt unless one commits.
+	queue    []*wire.Pack
+	sent     int
+	resendAt time.Duration
+
 	job      copier // Nil while the pass waits for something else.
 	busy     bool
 	failures int  // Of jobs, in a row.
 	isBehind bool // The last was overtaken by a deletion.
-	sendAt   time.Duration
 	readAt   time.Duration
 }
 
@@ -25,6 +29,8 @@ type pass struct {
 type copier interface {
 	// step reads on, and writes packs. Its last call finishes with a rebase.
 	step(*store.Reader) error
+	// prepare runs between steps, on the replica's thread. It reports whether the next can begin.
+	prepare(*Cleaner) bool
 	// skipExpired has it leave out what the operator's rule has deleted. It returns how far it then knows the log to be deleted.
 	skipExpired(floor wire.Position) (deleted wire.Position)
 }
@@ -46,17 +52,13 @@ func (c *Cleaner) newPass(stream string, began wire.Position) *pass {
 func (p *pass) advance(c *Cleaner) outcome {
 	const mostFailures = 8
 	cleaning, base := &c.State.Cleaning, c.State.Base(p.head.Stream)
-	switch {
-	case p.busy:
-		return underWay
-	case base.Pass == p.head.Pass:
+	if base.Pass == p.head.Pass {
 		return rebased
-	case cleaning.Has(&p.head):
-		p.writer.Ready[0] = nil
-		p.writer.Ready, p.sendAt = p.writer.Ready[1:], 0
-		p.head.Number++
+	}
+	for ; len(p.queue) > 0 && cleaning.Has(&p.head); p.head.Number++ {
+		p.queue[0] = nil
+		p.queue, p.sent, p.resendAt = p.queue[1:], max(p.sent-1, 0), c.now+c.config.period()
 		p.head.Began = cleaning.PassOf(p.head.Stream).Began // The leader may have moved a cut.
-		p.writer.Template.Began = p.head.Began
 	}
 	switch {
 	case cleaning.IsStale(&p.head, base, c.State.Deleted):
@@ -64,26 +66,36 @@ func (p *pass) advance(c *Cleaner) outcome {
 	case p.failures == mostFailures:
 		c.unfitUntil = c.now + 2*leasePeriods*c.config.period()
 		return abandoned
-	case len(p.writer.Ready) > 0:
-		if c.now >= p.sendAt {
-			p.sendAt = c.now + c.config.period()
-			c.tell(c.Node.Leader(), p.writer.Ready[0])
-		}
-	case p.job != nil && c.now >= p.readAt:
-		deleted := p.job.skipExpired(cleaning.Expired.Start())
-		if p.isBehind && deleted < c.State.Deleted.Start() {
-			return abandoned // A collection has moved what it was reading, and a new pass will know where to.
-		}
+	case !p.busy:
+		p.queue, p.writer.Ready, p.writer.Template.Began = append(p.queue, p.writer.Ready...), nil, p.head.Began
+	}
+	if p.send(c); p.busy || p.job == nil || len(p.queue) > windowPacks || len(p.queue) > 0 && p.queue[len(p.queue)-1].Rebase != nil {
+		return underWay
+	}
+	deleted := p.job.skipExpired(cleaning.Expired.Start())
+	if p.isBehind && deleted < c.State.Deleted.Start() {
+		return abandoned // A collection has moved what it was reading, and a new pass will know where to.
+	}
+	if c.wakeBy(p.readAt); p.job.prepare(c) && c.now >= p.readAt {
 		p.read(c, deleted)
 	}
 	return underWay
+}
+
+func (p *pass) send(c *Cleaner) {
+	if p.sent == 0 || c.now >= p.resendAt {
+		p.sent, p.resendAt = 0, c.now+c.config.period()
+	}
+	for ; p.sent < min(len(p.queue), windowPacks); p.sent++ {
+		c.tell(c.Node.Leader(), p.queue[p.sent])
+	}
 }
 
 func (p *pass) read(c *Cleaner, deleted wire.Position) {
 	began := c.now
 	p.busy = true
 	c.readAsOf(deleted, p.job.step, func(err error) {
-		p.busy, p.readAt = false, c.now+min(c.now-began, 2*slicePause) // It leaves a disk free for half of the time.
+		p.busy, p.readAt = false, c.now+min((c.now-began)/2, 2*slicePause) // It leaves a disk free for a third of the time.
 		if p.isBehind = err == errOvertaken; err == nil {
 			p.failures = 0
 		} else if !p.isBehind {

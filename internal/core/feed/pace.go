@@ -58,6 +58,16 @@ func (p *pacer) charge(r *read, cost int64, spanned wire.Index) {
 	*until = min(max(*until, p.now-longest/8)+time.Duration(min(byCost, bySpeed))*time.Microsecond, p.now+longest)
 }
 
+// RestAfter is how long other work in the background must rest after so many bytes, to keep within what replays are allowed.
+func (f *Feed) RestAfter(bytes int) time.Duration {
+	s := &f.pacer.strain
+	if !s.limits() {
+		return 0
+	}
+	s.replaysUntil = f.now + replaysEndAfter
+	return time.Duration(bytes) * time.Second / time.Duration(s.allowance*int64(f.config.ChunkBytes))
+}
+
 func (p *pacer) isFarBehind(at wire.Index) bool {
 	return int64(p.state.Rescues.Between(at, p.state.Entries())) > p.strain.entriesPerSecond*int64(farBehind/time.Second)
 }

@@ -3,13 +3,14 @@ package replica
 import (
 	"math"
 	"math/rand/v2"
+	"time"
 
 	"tideline/internal/core/cleaner"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 )
 
-func newCleaner(p *parts, random *rand.Rand) *cleaner.Cleaner {
+func newCleaner(p *parts, random *rand.Rand, restAfter func(bytes int) time.Duration) *cleaner.Cleaner {
 	limits := p.config.Limits
 	// A deposed leader's log can be ahead by what is uncommitted, and a segment may end when it is half full.
 	uncommitted := 2*limits.UncommittedBytes/limits.SegmentBytes + 1
@@ -19,6 +20,7 @@ func newCleaner(p *parts, random *rand.Rand) *cleaner.Cleaner {
 		TaintedSegments: 1 + store.MostReused + uncommitted,
 	}, cleaner.Parts{
 		Node: p.node, State: p.state, Disk: p.upkeep, Rows: p.rows.Finder, Jobs: &p.jobs, Board: &p.board, Random: random, Present: p.keeper.Present,
+		RestAfter: restAfter,
 		Room: func() int64 {
 			if p.config.HasArchive && p.diskShare.retentionKeepsUp() {
 				return math.MaxInt64
@@ -33,9 +35,9 @@ func (r *router) sealPack(hasRoom bool, reserved int) bool {
 	wanted := r.cleaner.WantedRoom()
 	// Like an abort, a pack may be what frees full disks. The cleaner admits only such ones then.
 	fits := wanted <= reserved || !hasRoom && reserveAdmitsAborts(r, wanted)
-	return wanted > 0 && fits && r.drafter.round == nil && !r.state.IsLent() && r.cleaner.Propose(r.writes.planner, func(pack *wire.Pack) {
+	return wanted > 0 && fits && r.drafter.round == nil && !r.state.IsLent() && r.cleaner.Propose(r.now, r.writes.planner, func(pack *wire.Pack) {
 		next := r.writes.newRound()
-		next.flight = r.writes.window.Begin(r.now)
+		next.flight, r.writes.followsPack = r.writes.window.Begin(r.now), true
 		next.plan.Commands = append(next.plan.Commands, pack)
 		r.propose(next)
 	})

@@ -126,7 +126,7 @@ type Limits struct {
 	ServedFetches     int // Requests for old log that are read at once. Relays may take half of them.
 	UploadBytes       int // Segments that one replica uploads at once, which it holds in memory. It may always have two.
 	MissingRanges     int // Stretches of missing log that are told apart, up to store.MaxRanges. The rest are joined.
-	PackBytes         int // Entries that the cleaner copies in one frame. It has one in flight.
+	PackBytes         int // Entries that the cleaner copies in one frame.
 	CleanerKeys       int // Keys that one pass of compaction holds, in about 50 bytes each.
 	IndexFanout       int // Postings in one block of a stream's index.
 	LoosePostings     int // Postings held in memory, beyond three for each stream, before they are written out early.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"tideline/internal/core/raft"
 	"tideline/internal/core/relay"
@@ -157,7 +158,7 @@ func (r *Replica) openRetention(random *rand.Rand) {
 	}
 	r.keeper = retention.New(config, retention.Parts{Node: r.node, State: r.state, Readers: r.upkeep, Jobs: &r.jobs, Board: &r.board})
 	r.upkeep.Ages = r.keeper
-	r.cleaner = newCleaner(&r.parts, random)
+	r.cleaner = newCleaner(&r.parts, random, func(bytes int) time.Duration { return r.feed.RestAfter(bytes) })
 }
 
 // openDataPath makes the parts that carry writes to the leader, and frames from it.

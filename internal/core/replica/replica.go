@@ -271,7 +271,7 @@ func (r *Replica) wakeAt() time.Duration {
 	if r.state.IsLent() {
 		return min(at, r.lending.endsBy)
 	}
-	return r.feed.WakeAt(at)
+	return r.cleaner.WakeAt(r.now, r.feed.WakeAt(at))
 }
 
 // TurnEnded takes the time from the first Step of a turn until the effects of its Flush were carried out. A driver whose

@@ -15,6 +15,8 @@ import (
 // to it and it can still be refused. On the leader it is then decided and joins a round, which is answered when its frame
 // commits. Any other node forwards it (proxy.go).
 type writes struct {
+	followsPack bool // The last round was the cleaner's.
+
 	queue     queue
 	sidings   sidings
 	bundles   proxy.Dedup

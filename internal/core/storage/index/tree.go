@@ -83,9 +83,10 @@ func (p Place) after(first wire.Index, count int, maxTime int64) Place {
 }
 
 // LiesBefore reports whether the tree has entries, and they and its blocks all lie before a position.
-func (t *Tree) LiesBefore(at wire.Position) bool { return t.End.Offset > 0 && t.lastAt() < at }
+func (t *Tree) LiesBefore(at wire.Position) bool { return t.End.Offset > 0 && t.LastAt() < at }
 
-func (t *Tree) lastAt() (at wire.Position) {
+// LastAt is the furthest position that it leads to.
+func (t *Tree) LastAt() (at wire.Position) {
 	for _, pointers := range [...][]Pointer{t.roots, t.loose} {
 		if len(pointers) > 0 {
 			at = max(at, pointers[len(pointers)-1].At)

@@ -7,7 +7,7 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// Fanout is how many packs a block of a base's tree leads to. Up to so many pointers are in the state for each base.
+// Fanout is how many packs a block of a base's tree leads to, at least. Up to so many pointers are in the state for each base.
 const Fanout = 16
 
 // Base is the packs of one pass. It is a value.
@@ -92,7 +92,11 @@ func (c *Cleaning) PassOf(stream string) *Pass {
 // IsStale reports whether a pack's pass can no longer end, given its stream's base and the segment before which the log is deleted.
 func (c *Cleaning) IsStale(pack *wire.Pack, base Base, deleted wire.Segment) bool {
 	switch {
-	case pack.Previous != base.Began || pack.Began <= base.Began || pack.Number > 0 && pack.Pass != c.PassOf(pack.Stream).Pass:
+	case pack.Number > 0 && pack.Pass != c.PassOf(pack.Stream).Pass:
+		return true
+	case pack.Number > 0 && pack.Stream == "": // No other has come between, and it goes on if the operator's rule deletes the old base.
+		return false
+	case pack.Previous != base.Began || pack.Began <= base.Began:
 		return true
 	case pack.Stream == "":
 		// Previous does not show a collection that has come between, if the operator's rule has since deleted its base.
