@@ -1,6 +1,6 @@
 # seeds-9: an erasure takes over ten minutes
 
-2027-01-09. Found by the simulator: `--kafka` 920000533 and 920007031, at 0290201e. **Open.**
+2027-01-09. Found by the simulator: `--kafka` 920000533 and 920007031, at 0290201e. **Fixed** by [the pipeline](../../decisions/removal/the-cleaner-is-a-pipeline.md): the test below now passes.
 
 **How it showed.** "Erasure 13 has not ended", ten minutes after all was healed.
 
