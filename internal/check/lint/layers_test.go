@@ -21,6 +21,8 @@ var layers = [][]string{
 	{"core/state/table", "core/state/quota", "core/state/logclock"},
 	{"core/state/parts"},
 	{"core/state/cursors", "core/state/topics"},
+	{"core/state/groups"},
+	{"core/state/txns"},
 	{"core/raft", "core/state", "core/write/proxy", "core/write/frameref"},
 	{"core/storage/store"},
 	{"core/storage/scrub", "core/storage/coldrows"},

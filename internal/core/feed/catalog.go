@@ -152,7 +152,7 @@ func (b *catalogBuilder) listGroup() (work int) {
 }
 
 func (b *catalogBuilder) describeGroup() (work int) {
-	committedOffsets, pending := b.state.CommittedOffsets(b.request.Group), b.state.PendingCommittedOffsets(b.request.Group)
+	committedOffsets, pending := b.state.CommittedOffsets(b.request.Group), b.state.Txns.PendingOffsets(b.request.Group)
 	b.catalog.Groups = []wire.GroupView{{Name: b.request.Group, Group: wire.Group{CommittedOffsets: committedOffsets}, Pending: pending}}
 	return len(committedOffsets) + len(pending)
 }

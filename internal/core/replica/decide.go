@@ -60,10 +60,10 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 	case *wire.GroupRequest:
 		decision = r.writes.planner.Group(request, hasRoom || !beyondShare && r.reserveAdmits(&request.ChangeGroup, frameBytes))
 	case *wire.ShardsRequest:
-		decision = r.writes.planner.GroupShards().Decide(request, hasRoom || r.fitsOpenSegment(&request.Deal, frameBytes, r.config.Limits.SegmentBytes*7/8))
+		decision = r.writes.planner.Decide(request, r.now, hasRoom || r.fitsOpenSegment(&request.Deal, frameBytes, r.config.Limits.SegmentBytes*7/8))
 	case *wire.TxnRequest:
-		txns := r.writes.planner.Txns()
-		decision = txns.Decide(request, hasRoom || txns.FreesRecords(request) && reserveAdmitsAborts(r, frameBytes+request.Size()))
+		mayUseReserve := !hasRoom && r.writes.planner.Txns().FreesRecords(request) && reserveAdmitsAborts(r, frameBytes+request.Size())
+		decision = r.writes.planner.Decide(request, r.now, hasRoom || mayUseReserve)
 	case *wire.UsersRequest:
 		decision = decideUsers(r, request, hasRoom, frameBytes)
 	case *wire.MemberRequest:

@@ -3,7 +3,6 @@ package replica
 import (
 	"math"
 
-	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
 	"tideline/internal/core/write/proxy"
 )
@@ -34,7 +33,7 @@ func allocateForPieces(p *parts) {
 	if p.state.IsLent() || p.config.Node.IsRelay() {
 		return
 	}
-	bytes := state.RoomForPieces(p.state, p.config.Limits.WholeTxnBytes)
+	bytes := p.state.Txns.RoomForPieces(p.config.Limits.WholeTxnBytes)
 	if bytes > 0 && p.store.FreeFilesAfter(p.upkeep.CheckpointGrowth()) <= 0 {
 		bytes = 0
 	}

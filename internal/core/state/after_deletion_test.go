@@ -31,7 +31,7 @@ func TestARewindPastAStreamsDeletionIsReadBackAsItWasSent(t *testing.T) {
 		if view, _ := l.state.GroupAt(0); view.CommittedOffsets[0] != (wire.CommittedOffset{Topic: "s"}) {
 			t.Errorf("0 is listed as %v", view.CommittedOffsets)
 		}
-		stored, loaded := l.state.groups.Get("g").whole(), new(wire.Group)
+		stored, loaded := l.state.Groups.Get("g").Whole(), new(wire.Group)
 		if err := wire.Unmarshal(wire.Marshal(nil, &stored), loaded); err != nil || loaded.CommittedOffsets[0] != stored.CommittedOffsets[0] {
 			t.Errorf("%v is loaded as %v: %v", stored, loaded, err)
 		}

@@ -9,7 +9,6 @@ const (
 	clientRowBytes     = 64
 	producerRowBytes   = 96
 	expiredStreamBytes = 32
-	groupRowBytes      = 16
 )
 
 func clientCharge(id string) quota.Usage {
@@ -24,22 +23,6 @@ func clientCharge(id string) quota.Usage {
 func producerCharge(key string) quota.Usage {
 	size := producerRowBytes + int64(len(key))
 	return quota.Usage{quota.ProducerCount: 1, quota.StateBytes: size, quota.ExpirableBytes: size}
-}
-
-func emptyGroupCharge(name string) quota.Usage {
-	charge := quota.GroupData(groupRowBytes + len(name))
-	charge[quota.GroupCount] = 1
-	return charge
-}
-
-// committedOffsetCharge is nothing for a committed offset that only removes another.
-func committedOffsetCharge(committedOffset wire.CommittedOffset) quota.Usage {
-	if committedOffset.IsEmpty() {
-		return quota.Usage{}
-	}
-	charge := quota.GroupData(quota.OffsetRowBytes + len(committedOffset.Topic) + len(committedOffset.Note))
-	charge[quota.OffsetCount] = 1
-	return charge
 }
 
 // SnapshotBytes is about what the rows take in a snapshot, going by their charges.

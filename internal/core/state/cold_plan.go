@@ -176,8 +176,8 @@ func (c ColdPlan) eachName(write wire.Write, visit func(string)) {
 }
 
 func (c ColdPlan) stagedStreams(txn, owner string, visit func(string)) {
-	for _, staged := range c.Txns().txn(wire.WithOwner(txn, owner)).streams {
-		c.withTopic(staged.name, visit)
+	for _, staged := range c.Txns().Row(wire.WithOwner(txn, owner)).Streams {
+		c.withTopic(staged.Name, visit)
 	}
 }
 

@@ -109,7 +109,7 @@ func (c ColdPlan) endStream(request *wire.TopicRequest, hasRoom bool) Decision {
 		if row, _, _ := c.topics.Row(topic); partition < int(row.Partitions) {
 			return Decision{Result: wire.Refusal(wire.Invalid, "%q is a partition of a topic that was created or configured: trim it, or delete the topic", name)}
 		}
-		if refusal := c.Txns().awaitPiecesFor(topic); refusal != nil {
+		if refusal := c.Txns().AwaitPiecesFor(topic); refusal != nil {
 			return Decision{Result: *refusal}
 		}
 	}

@@ -37,9 +37,9 @@ func planErasure(p *Planner, request *wire.TopicRequest, hasRoom bool) Decision 
 		return Decision{Result: wire.Refusal(wire.Busy, "too many erasures are unfinished: ask again when some have ended")}
 	case request.DryRun:
 		p.erasures.areComing = true
-		return Decision{Result: wire.Result{Index: wire.Index(newStagedSearch(p, request).newest())}}
+		return Decision{Result: wire.Result{Index: wire.Index(p.Txns().Search(request).Newest())}}
 	case request.Staged != nil:
-		return newStagedSearch(p, request).step(hasRoom)
+		return p.Txns().Search(request).Step(hasRoom)
 	case !hasRoom:
 		return RefuseFull()
 	}

@@ -19,7 +19,7 @@ type expiredRow struct {
 
 // expiredRowOf reaches back over half of all numbers. Any lower one may instead lie ahead, after a wrap.
 func expiredRowOf(row *producer) expiredRow {
-	return expiredRow{epoch: row.epoch, first: row.next - min(row.next, sequenceMask/2), next: row.next, newest: row.newest}
+	return expiredRow{epoch: row.epoch, first: row.next - min(row.next, wire.SequenceMask/2), next: row.next, newest: row.newest}
 }
 
 // covers reports whether the row can have saved this batch.

@@ -9,13 +9,8 @@ import (
 	"tideline/internal/core/wire"
 )
 
-const (
-	// maxStretches bounds the stretches of sweepRows that one sweep looks at.
-	maxStretches = 128
-	// PressedIdleDivisor gives how long a row must be idle to expire early. At the default it is over five minutes, and a
-	// Kafka producer gives up its retries after two.
-	PressedIdleDivisor = 256
-)
+// maxStretches bounds the stretches of sweepRows that one sweep looks at.
+const maxStretches = 128
 
 // Expiries plans the end of issued client IDs, and of what is known of Kafka producers, up to about maxBytes of commands.
 //
@@ -213,4 +208,28 @@ func sweep[T any](rows *table.Table[T], cursor *int, rule expiryRule, kind expir
 			}
 		}
 	}
+}
+
+// ExpireTxns plans the shelving of idle IDs, up to about maxBytes of commands. Only an ID's row knows how its last transaction ended
+// and who is fenced, so it is forgotten only if the shelf has no room, and never before its week is over.
+func (c ColdPlan) ExpireTxns(maxBytes int) (commands []wire.Command) {
+	shelf := c.beginShelving(maxBytes)
+	for key, row := range c.Txns().Idle() {
+		switch {
+		case c.moving[txnShelf+key]:
+		case !shelf.hasShelfFor(row.Account) || !row.FitsShelf():
+			if c.Txns().HasHadItsTime(row) {
+				commands = append(commands, c.Txns().PlanChore(key, c.state.accounts.User(row.Account), wire.ForgetTxn, &shelf.bytesLeft))
+			}
+		case !shelf.isCrowded():
+			shelf.add(txnShelf+key, row.Account, row)
+		}
+		if shelf.bytesLeft <= 0 {
+			break
+		}
+	}
+	if len(shelf.command.Rows) > 0 {
+		commands = append(commands, shelf.finish())
+	}
+	return commands
 }

@@ -12,16 +12,16 @@ type hiddenOffsets struct{ slot int }
 
 // DropHiddenOffsets plans the next few groups' drops. It stops at a group that needs rows, and returns those that must be fetched.
 func (c ColdPlan) DropHiddenOffsets(maxBytes int) (commands []wire.Command, unknown []string) {
-	p, h, groups := c.Planner, &c.hiddenOffsets, &c.state.groups
-	for end, work := min(h.slot+sweepRows, groups.Slots()), 0; h.slot < end && maxBytes > 0 && work < wire.MaxGroupOffsets; h.slot++ {
-		name := groups.At(h.slot).Name
+	p, h := c.Planner, &c.hiddenOffsets
+	for end, work := min(h.slot+sweepRows, p.state.Groups.Slots()), 0; h.slot < end && maxBytes > 0 && work < wire.MaxGroupOffsets; h.slot++ {
+		name, _ := p.state.Groups.NameAt(h.slot)
 		if name == "" {
 			continue
 		}
 		if unknown = p.state.Rows().UnknownToGroup(name); unknown != nil {
 			break
 		}
-		offsets := p.state.Rows().offsetsOf(name, groups.Get(name)).all()
+		offsets := p.state.Rows().offsetsOf(name, p.state.Groups.Get(name)).All()
 		change := &wire.ChangeGroup{Name: name}
 		for _, offset := range offsets {
 			if isInDeletedPartition(p, offset) {
@@ -33,10 +33,10 @@ func (c ColdPlan) DropHiddenOffsets(maxBytes int) (commands []wire.Command, unkn
 			continue
 		}
 		// A change that is in flight may be the group's deletion, which this one would undo.
-		if p.groupUses[name].unapplied != nil || c.obstacleToGroup(change, true, &unknown) != NoObstacle {
+		if p.groups.MayChange(name) || c.obstacleToGroup(change, true, &unknown) != NoObstacle {
 			break
 		}
-		commands, maxBytes = append(commands, c.planGroupChange(change).Command), maxBytes-wire.EstimateSize(change)
+		commands, maxBytes = append(commands, p.groups.Propose(change).Command), maxBytes-wire.EstimateSize(change)
 	}
 	return commands, unknown
 }

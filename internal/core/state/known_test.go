@@ -37,8 +37,8 @@ func TestLargeTransactionsArePublishedOneAtATime(t *testing.T) {
 	second.stage(wire.OK, "out", 1, "debit")
 	second.step(wire.Busy, wire.CommitTxn)
 	first.restart()
-	early := first.state.txn(second.Name)
-	first.expect(wire.NoTxn, wire.NewPiece(second.Name, "", early.Version, early.unpublished[:1]))
+	early := first.state.Txns.Get(second.Name)
+	first.expect(wire.NoTxn, wire.NewPiece(second.Name, "", early.Version, early.Unpublished[:1]))
 	for _, stream := range []string{"in", "out", "out"} {
 		piece := first.planner.Txns().NextPiece()
 		if first.expect(wire.OK, piece); piece.Batches[0].Stream != stream {

@@ -47,7 +47,7 @@ func (l *leader) decide(write wire.Write) wire.Result {
 	case *wire.TopicRequest:
 		decision = l.planner.Topic(request, true)
 	case *wire.TxnRequest:
-		decision = l.planner.Txns().Decide(request, true)
+		decision = l.planner.Decide(request, 0, true)
 	case *wire.CursorRequest:
 		decision = l.planner.Decide(request, 0, true)
 	case *wire.GroupRequest:

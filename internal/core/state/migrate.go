@@ -25,7 +25,7 @@ func (s decoded) migrateTables(c *wire.Codec) {
 	s.clients.Convert(c, (*client).Fields, func(id string, row *client) { explain(row.account, row.charge(id)) })
 	s.Topics.Decode(c)
 	s.producers.Convert(c, (*producer).fieldsV3, func(key string, row *producer) { explain(row.account, producerCharge(key)) })
-	s.groups.Convert(c, (*group).fieldsV3, func(name string, row *group) { explain(row.account, row.charge(name)) })
+	s.Groups.Decode(c)
 	if s.version == 4 && len(c.Rest()) > 0 { // It is left out if there was no upgrade.
 		s.inherited.Fields(c)
 	}
@@ -49,7 +49,7 @@ func (s decoded) convertTables(c *wire.Codec) {
 		row.account = s.accounts.Open(parseProducerKey(key).Owner)
 		s.accounts.Charge(row.account, producerCharge(key))
 	})
-	s.groups.Convert(c, (*group).fieldsV2, func(name string, row *group) { s.accounts.Charge(quota.Anonymous, row.charge(name)) })
+	s.Groups.Decode(c)
 }
 
 // FieldsV2 decodes a row of version 2. Its digests covered the entries' times, so they cannot be compared with today's.

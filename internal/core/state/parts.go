@@ -4,8 +4,10 @@ import (
 	"time"
 
 	"tideline/internal/core/state/cursors"
+	"tideline/internal/core/state/groups"
 	"tideline/internal/core/state/parts"
 	"tideline/internal/core/state/topics"
+	"tideline/internal/core/state/txns"
 	"tideline/internal/core/wire"
 )
 
@@ -13,21 +15,23 @@ import (
 
 // parts lists them in the order in which snapshots have them. A new one goes last.
 func (s *State) parts() [partCount]parts.Part {
-	return [...]parts.Part{&s.Topics, &s.Cursors}
+	return [...]parts.Part{&s.Topics, &s.Groups, &s.Cursors, &s.Txns}
 }
 
-const partCount = 2
+const partCount = 4
 
 // link must follow each move of the state in memory.
 func (s *State) link() {
 	shared := parts.Shared{Accounts: &s.accounts, Clock: &s.clock}
 	s.Topics.Link(shared, &s.offsetDrops)
+	s.Groups.Link(shared, &s.Topics)
 	s.Cursors.Link(shared, &s.cursorChanges)
+	s.Txns.Link(shared, &s.Groups, &s.txnChanges, &s.Cold.shelved.endedTxnStep)
 }
 
 // plans lists the parts' plans.
 func (p *Planner) plans() [partCount]parts.Plan {
-	return [...]parts.Plan{&p.topics, &p.cursors}
+	return [...]parts.Plan{&p.topics, &p.groups, &p.cursors, &p.txns}
 }
 
 // beginPlans is for a new planner, once it has its budget.
@@ -35,6 +39,8 @@ func (p *Planner) beginPlans() {
 	s, log := p.state, plannedLog{p}
 	leader := parts.Leader{Term: p.term, Limits: &p.limits, Budget: &p.budget, Board: p.board}
 	p.topics = topics.NewPlan(&s.Topics, leader, log)
+	p.groups = groups.NewPlan(&s.Groups, leader, &s.Coordinators)
+	p.txns = txns.NewPlan(&s.Txns, leader, &p.topics, &p.groups, log)
 	p.cursors = cursors.NewPlan(&s.Cursors, leader, log)
 }
 
@@ -66,5 +72,7 @@ func (p *Planner) planTopicDeletion(name string) {
 	for _, plan := range p.plans() {
 		plan.TopicDeleted(name)
 	}
-	p.Txns().endTopic(name)
 }
+
+// Txns is the plan for them.
+func (p *Planner) Txns() *txns.Plan { return &p.txns }

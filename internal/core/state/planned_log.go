@@ -23,6 +23,28 @@ func (l plannedLog) ArchiveKeeps() (millis int64, expires bool) {
 	return l.p.state.ArchiveTerms.leastMillis()
 }
 
-func (l plannedLog) AwaitDeletion(topic string) *wire.Result { return l.p.Txns().awaitPiecesFor(topic) }
+func (l plannedLog) AwaitDeletion(topic string) *wire.Result { return l.p.Txns().AwaitPiecesFor(topic) }
 
 func (l plannedLog) PlanDeletion(topic string) { l.p.planTopicDeletion(topic) }
+
+func (l plannedLog) Topic(name string) wire.Topic { return l.p.topic(name) }
+
+func (l plannedLog) NextPlace(stream string) wire.Offset {
+	return wire.Lift(l.p.floor, l.p.nextOffset(stream))
+}
+
+func (l plannedLog) CheckPolicies(request *wire.AppendRequest) *wire.Result {
+	return l.p.checkPolicies(request, request.Batches)
+}
+
+func (l plannedLog) RefuseClosed(stream string) *wire.Result {
+	return l.p.Cold().refuseClosed([]wire.StreamBatch{{Stream: stream}})
+}
+
+func (l plannedLog) RefuseNewTxn(user string) *wire.Result {
+	return l.p.Cold().refuseUnkeepable("transactional IDs", user, l.p.Cold().shelfRoom)
+}
+
+func (l plannedLog) Applied() wire.LogID { return l.p.state.LogID }
+
+func (l plannedLog) DatedFrom() wire.LogID { return l.p.state.precedents.horizon }

@@ -6,9 +6,11 @@ import (
 
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/state/cursors"
+	"tideline/internal/core/state/groups"
 	"tideline/internal/core/state/parts"
 	"tideline/internal/core/state/quota"
 	"tideline/internal/core/state/topics"
+	"tideline/internal/core/state/txns"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
 )
@@ -42,7 +44,7 @@ type Planner struct {
 	doubts     doubts
 	erasures   plannedErasures
 	cursors    cursors.Plan
-	txns       plannedTxns
+	txns       txns.Plan
 	tickets    plannedTickets
 	precedents plannedPrecedents
 	budget     quota.Budget
@@ -52,7 +54,7 @@ type Planner struct {
 	spareOffsets []wire.Offset
 	spareOrders  []wire.Order
 
-	groupShards ShardPlan
+	groups      groups.Plan
 	hasOutset   bool // FirstOutset has planned one.
 	doubtsDates bool // As of what is planned.
 
@@ -73,6 +75,9 @@ type plannedClient struct {
 // PlanLimits say what a planner refuses, and when it does its housekeeping.
 type PlanLimits = parts.Limits
 
+// PressedIdleDivisor gives how long a row must be idle to expire early.
+const PressedIdleDivisor = parts.PressedIdleDivisor
+
 // Decision is what becomes of a write.
 type Decision = parts.Decision
 
@@ -90,7 +95,6 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 		deletions:    make(map[string]*wire.Trim),
 		tickets:      newPlannedTickets(state),
 		precedents:   newPlannedPrecedents(state),
-		txns:         newPlannedTxns(state),
 		plannedRows:  plannedRows{expiring: make(map[string]bool)},
 		plannedShelf: newPlannedShelf(state),
 		doubtsDates:  state.clock.IsDoubted,
@@ -106,7 +110,7 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 // Append decides a request that has passed its Check. It writes the offsets into the request's batches.
 func (p *Planner) Append(request *wire.AppendRequest, hasRoom bool) Decision {
 	if request.Stages() {
-		return p.Txns().stage(request, hasRoom)
+		return p.Txns().Stage(request, hasRoom)
 	}
 	if request.ToTopic {
 		decision := p.produce(request, hasRoom)
@@ -309,8 +313,6 @@ func (p *Planner) Settle(command wire.Command) {
 	switch command := command.(type) {
 	case *wire.TurnRows, *wire.LoadRows, *wire.ExpireStreams, *wire.ShelveRows:
 		p.Cold().settle(command)
-	case *wire.ChangeGroup:
-		p.settleGroupChange(command)
 	case *wire.OpenClient:
 		p.settledIssued++
 		delete(p.opening, issuedID(p.settledIssued, command.Owner))

@@ -14,7 +14,7 @@ import (
 //
 //	0       1        2       4      8         12       20        28       36       42
 //	+-------+--------+-------+------+---------+--------+---------+--------+--------+------------------------------------+
-//	| shape | widths | epoch | next | account | offset | opening | newest | usedAt | each batch: count, distance, digest |
+//	| shape | widths | epoch | next | account | offset | opening | newest | UsedAt | each batch: count, distance, digest |
 //	+-------+--------+-------+------+---------+--------+---------+--------+--------+------------------------------------+
 //
 // The shape is twice the number of batches, plus one if the producer is doubted. The widths are the bytes of each count, and above
@@ -99,7 +99,7 @@ func (p *producer) Fields(c *wire.Codec) {
 	c.Skip(length)
 }
 
-// fieldsV3 decodes a row of versions 3 and 4.
+// FieldsV3 decodes a row of versions 3 and 4.
 func (p *producer) fieldsV3(c *wire.Codec) {
 	p.fieldsV2(c)
 	wire.Uint(c, &p.account)

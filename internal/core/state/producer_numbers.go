@@ -12,7 +12,7 @@ import (
 // batchesSince is how many of the window's batches have this number or later ones, or 0 if none has this one.
 // isFirst says that it is the first number of its batch.
 func (p *producer) batchesSince(sequence uint32) (batches int, isFirst bool) {
-	behind, distance := (p.next-sequence)&sequenceMask, uint32(0)
+	behind, distance := (p.next-sequence)&wire.SequenceMask, uint32(0)
 	for i, count := range p.counts {
 		if distance += count; behind > 0 && distance >= behind {
 			return i + 1, distance == behind
@@ -49,7 +49,7 @@ func (p *producer) maySkipTo(mark wire.Producer, shown wire.RetryHints) bool {
 }
 
 func (p *producer) isAhead(mark wire.Producer) bool {
-	return mark.Epoch == 0 && p.epoch == 0 && (p.next-mark.Sequence)&sequenceMask > sequenceMask/2
+	return mark.Epoch == 0 && p.epoch == 0 && (p.next-mark.Sequence)&wire.SequenceMask > wire.SequenceMask/2
 }
 
 // mayTakeOutOfTurn is as much of mayReuse and maySkipTo as a frame shows.

@@ -13,7 +13,6 @@ import (
 
 const (
 	producerWindow = wire.ProducerWindow
-	sequenceMask   = 1<<31 - 1
 	// producersPerClient is how many rows of producers are kept for each issued client ID that may be.
 	producersPerClient = 4
 )
@@ -62,7 +61,7 @@ func (p *producer) isEarlyInEpoch(next wire.Producer) bool {
 
 // isLatest reports whether the mark is that of the last batch saved.
 func (p *producer) isLatest(mark wire.Producer) bool {
-	return p.known() && mark.Epoch == p.epoch && (p.next-mark.Sequence)&sequenceMask == p.counts[0]
+	return p.known() && mark.Epoch == p.epoch && (p.next-mark.Sequence)&wire.SequenceMask == p.counts[0]
 }
 
 // hasUndatedBatch reports whether the window holds a batch from a version that kept no times, so that newest is no bound.
@@ -117,7 +116,7 @@ func (p *producer) add(batch *produced) {
 		p.opening = fingerprint(batch.maxTime, digest)
 	}
 	p.counts[0], p.offsets[0] = uint32(batch.count), batch.offset
-	p.next = (mark.Sequence + p.counts[0]) & sequenceMask
+	p.next = (mark.Sequence + p.counts[0]) & wire.SequenceMask
 }
 
 // judge answers a batch that the producer does not expect. A lower number alone proves nothing, since a client may start
@@ -127,7 +126,7 @@ func (p *producer) add(batch *produced) {
 // start is the partition's first offset. What lies before it has been deleted.
 func (p *producer) judge(mark wire.Producer, request *wire.AppendRequest, start wire.Offset) wire.Result {
 	part, digest := request.Batches[0], request.Digest
-	behind, count := (p.next-mark.Sequence)&sequenceMask, uint32(part.Batch.Count())
+	behind, count := (p.next-mark.Sequence)&wire.SequenceMask, uint32(part.Batch.Count())
 	switch {
 	case mark.Epoch < p.epoch:
 		return wire.Refusal(wire.StaleEpoch, "producer %d has moved on from epoch %d to %d", mark.ID, mark.Epoch, p.epoch)
@@ -139,7 +138,7 @@ func (p *producer) judge(mark wire.Producer, request *wire.AppendRequest, start 
 			mark.Epoch,
 			mark.Sequence,
 		)
-	case behind < count || behind > sequenceMask/2:
+	case behind < count || behind > wire.SequenceMask/2:
 		return wire.Refusal(wire.SequenceGap, "producer %d sent number %d, but its next is %d", mark.ID, mark.Sequence, p.next)
 	}
 	startsAgain := mark.Sequence == 0 && p.opening != 0 && p.opening != fingerprint(part.Batch.MaxTime(), digest)

@@ -15,7 +15,7 @@ func TestAProducersNumbersWrap(t *testing.T) {
 		return wire.StreamBatch{Stream: "s", Batch: batch}
 	}
 	mark := func(sequence int) wire.Producer {
-		return wire.Producer{ID: 1, Epoch: 3, Sequence: uint32(sequence) & sequenceMask}
+		return wire.Producer{ID: 1, Epoch: 3, Sequence: uint32(sequence) & wire.SequenceMask}
 	}
 	sender := producer{epoch: 3}
 	for i := range 7 { // Batches of three, from -14 to 6.

@@ -91,14 +91,10 @@ func (r Rows) shelve(command *wire.ShelveRows) {
 			r.producers.Remove(key)
 			counts.producers, counts.highestProducer = counts.producers+1, max(counts.highestProducer, parseProducerKey(key).ID)
 		case groupShelf:
-			g := r.groups.Edit(key)
-			indexGroup(r.State, r.groups.Find(key).Slot, nil, g.committedOffsets.all())
-			account, charge, g.shelvedAfter = g.account, g.shelveOffsets(), r.Topics.OffsetDrops()
+			account, charge = r.Groups.Shelve(key)
 			counts.groups++
 		case txnShelf:
-			t := r.txn(key)
-			account, charge = t.account, t.charge(key)
-			r.txns.Remove(key)
+			account, charge = r.Txns.Shelve(key)
 			counts.txns++
 		}
 		r.accounts.Refund(account, charge)
@@ -115,32 +111,20 @@ func (r Rows) unshelve(name string, value encodedStream) {
 	switch shelf {
 	case clientShelf:
 		c, created := r.clients.Create(key)
-		assert.That(created && life.unpack(c), "only a shelved ID is loaded")
+		assert.That(created && life.shelved.Unpack(c), "only a shelved ID is loaded")
 		c.usedAt, c.account, charge = r.clock.Age, account, c.charge(key)
 		*counts.clients(key)--
 	case producerShelf:
 		p, created := r.producers.Create(key)
-		assert.That(created && life.unpack(p), "only a shelved producer is loaded")
+		assert.That(created && life.shelved.Unpack(p), "only a shelved producer is loaded")
 		p.usedAt, p.account, charge = r.clock.Age, account, producerCharge(key)
 		counts.producers--
 	case groupShelf:
-		var offsets wire.Group
-		g := r.groups.Edit(key)
-		assert.That(g.isShelved && life.unpack(&offsets), "only shelved offsets are loaded")
-		g.isShelved, g.account = false, account
-		charge = g.change(offsets)
+		charge = r.Groups.Unshelve(key, life.shelved, account)
 		counts.groups--
-		indexGroup(r.State, r.groups.Find(key).Slot, g.committedOffsets, offsets.CommittedOffsets)
-		_, dead := sortShelved(r.State, g, offsets.CommittedOffsets)
-		removeOffsets(r.State, key, dead)
 	case txnShelf:
-		t, created := r.txns.Create(key)
-		assert.That(created && life.unpackTxn(t), "only a shelved transactional ID is loaded")
-		t.usedAt, t.account, charge = r.clock.Age, account, t.charge(key)
-		if counts.txns--; t.Version <= counts.endedTxnStep {
-			t.replaceProducer(txnStep{r.txnChanges, &r.clock})
-			r.accounts.Charge(account, t.charge(key).Minus(charge))
-		}
+		charge = r.Txns.Unshelve(key, life.shelved, account)
+		counts.txns--
 	}
 	r.accounts.Charge(account, charge.Minus(charge.OnShelf()))
 	r.streams.SetEncoded(table.KeyOf(name), tombstone)
@@ -152,11 +136,6 @@ func (r Rows) unshelve(name string, value encodedStream) {
 			r.forgetAppendsFrom(key, lost.first)
 		}
 	}
-}
-
-// unpack reports false for a tombstone.
-func (l *life) unpack(row interface{ Fields(*wire.Codec) }) bool {
-	return l.shelved != "" && wire.Unmarshal([]byte(l.shelved), row) == nil
 }
 
 // MayBeShelved reports whether nothing can be said of a client ID without a look at the shelf.

@@ -2,6 +2,8 @@ package state
 
 import (
 	"tideline/internal/core/base/assert"
+	"tideline/internal/core/state/groups"
+	"tideline/internal/core/state/parts"
 	"tideline/internal/core/state/quota"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
@@ -23,22 +25,13 @@ type plannedShelf struct {
 	moving                 map[string]bool // Names on their way to the shelf, or back.
 	movingClients          int             // How many of them are client IDs.
 	highestShelvedProducer uint64
-	groupUses              map[string]groupUse
-	beganAt                int64 // The log's age when the planner was made.
 
 	clientSlot, producerSlot, groupSlot int
-}
-
-// groupUse is a group's latest change in this term.
-type groupUse struct {
-	age       int64
-	unapplied *wire.ChangeGroup
 }
 
 func newPlannedShelf(s *State) plannedShelf {
 	return plannedShelf{
 		moving: make(map[string]bool), highestShelvedProducer: s.Cold.shelved.highestProducer,
-		groupUses: make(map[string]groupUse), beganAt: s.clock.Age,
 	}
 }
 
@@ -60,19 +53,6 @@ func (s *plannedShelf) isMovingClient(id string) bool {
 	return s.movingClients > 0 && s.moving[clientShelf+id]
 }
 
-func (c ColdPlan) planGroupChange(change *wire.ChangeGroup) Decision {
-	c.groupUses[change.Name] = groupUse{c.state.clock.Age, change}
-	return Decision{Command: change}
-}
-
-func (s *plannedShelf) settleGroupChange(change *wire.ChangeGroup) {
-	if use := s.groupUses[change.Name]; use.unapplied == change && change.Delete {
-		delete(s.groupUses, change.Name)
-	} else if use.unapplied == change {
-		s.groupUses[change.Name] = groupUse{age: use.age}
-	}
-}
-
 // shelving gathers the rows of one command.
 type shelving struct {
 	ColdPlan
@@ -85,7 +65,7 @@ func (c ColdPlan) beginShelving(maxBytes int) shelving {
 }
 
 func (s *shelving) add(name string, account quota.AccountID, row interface{ Fields(*wire.Codec) }) {
-	content := life{owner: s.state.accounts.User(account), shelved: string(wire.Marshal(nil, row))}
+	content := life{owner: s.state.accounts.User(account), shelved: parts.Shelved(wire.Marshal(nil, row))}
 	added := wire.LoadedRow{Name: name, Value: wire.Marshal(nil, &stream{life: content})}
 	s.command.Rows, s.bytesLeft = append(s.command.Rows, added), s.bytesLeft-added.Size()
 	s.beginMoving(name)
@@ -203,7 +183,7 @@ func (c ColdPlan) Shelve(maxBytes int) *wire.ShelveRows {
 		}
 	})
 	// A planned change to a topic may drop offsets that the state still has.
-	s.sweep(state.groups.Slots(), &c.groupSlot, total[quota.OffsetCount] > int64(kept) && !c.topics.MayChange() && len(c.deletions) == 0, func(slot int) { s.offerGroup(slot, maxBytes) })
+	s.sweep(state.Groups.Slots(), &c.groupSlot, total[quota.OffsetCount] > int64(kept) && !c.topics.MayChange() && len(c.deletions) == 0, func(slot int) { s.offerGroup(slot, maxBytes) })
 	if len(s.command.Rows) == 0 {
 		return nil
 	}
@@ -234,15 +214,9 @@ func (s *shelving) sweep(slots int, cursor *int, isDue bool, offer func(slot int
 
 // offerGroup passes over one whose offsets would not fit in a command.
 func (s *shelving) offerGroup(slot, maxBytes int) {
-	nameBytes, _ := s.state.groups.Encoded(slot)
-	name := string(nameBytes)
-	use := s.groupUses[name]
-	isIdle := use.unapplied == nil && max(use.age, s.beganAt) < s.state.clock.Age-s.limits.ClientIdleMillis/PressedIdleDivisor
-	if name == "" || !isIdle || s.state.groups.BytesAt(slot) > maxBytes || len(s.state.txnIndex.byGroup[name]) > 0 || s.moving[groupShelf+name] {
-		return
-	}
-	if g := s.state.groups.At(slot).Value; len(g.committedOffsets) > 0 && g.contents[quota.GroupBytes] <= int64(maxBytes) && s.hasDiskFor(g.account) {
-		s.add(groupShelf+name, g.account, &wire.Group{CommittedOffsets: g.committedOffsets.all()})
+	name, account, offsets := s.groups.IdleOffsets(slot, s.state.clock.Age-s.limits.ClientIdleMillis/PressedIdleDivisor, maxBytes)
+	if len(offsets) > 0 && !s.state.Txns.HasOffsetsFor(name) && !s.moving[groupShelf+name] && s.hasDiskFor(account) {
+		s.add(groupShelf+name, account, &wire.Group{CommittedOffsets: offsets})
 	}
 }
 
@@ -288,7 +262,7 @@ func (c ColdPlan) requireOffShelf(id uint64, key string) {
 // obstacleToGroup lets a roster change alone, so that a group can still read while the disks are full.
 func (c ColdPlan) obstacleToGroup(change *wire.ChangeGroup, hasRoom bool, unknown *[]string) Obstacle {
 	name := groupShelf + change.Name
-	if g := c.state.groups.Get(change.Name); g == nil || !g.isShelved && !c.moving[name] || !needsOffsets(change) {
+	if g := c.state.Groups.Get(change.Name); g == nil || !g.IsShelved && !c.moving[name] || !groups.NeedsOffsets(change) {
 		return NoObstacle
 	}
 	return c.obstacleOnShelf(name, hasRoom, unknown)
@@ -333,4 +307,13 @@ func (c ColdPlan) unshelving(name string, isWanted func(life) bool) encodedStrea
 	}
 	c.beginMoving(name)
 	return wire.Marshal(nil, &row)
+}
+
+// obstacleToTxn is obstacleTo, for a write's transactional ID.
+func (c ColdPlan) obstacleToTxn(name, owner string, hasRoom bool, unknown *[]string) Obstacle {
+	key := wire.WithOwner(name, owner)
+	if name == "" || !c.moving[txnShelf+key] && (c.state.Cold.shelved.txns == 0 || new(c.Txns().Row(key)).Exists()) {
+		return NoObstacle
+	}
+	return c.obstacleOnShelf(txnShelf+key, hasRoom, unknown)
 }

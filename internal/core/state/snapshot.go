@@ -8,6 +8,7 @@ import (
 	"tideline/internal/core/state/parts"
 	"tideline/internal/core/state/quota"
 	"tideline/internal/core/state/table"
+	"tideline/internal/core/state/txns"
 	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/wire"
 )
@@ -37,7 +38,7 @@ type Snapshot struct {
 	txns      parts.Frozen
 	accounts  []quota.Account
 	lasting   lasting
-	withheld  Withheld
+	withheld  txns.Withheld
 
 	authorship authorship
 
@@ -49,9 +50,9 @@ func (s *State) Freeze() *Snapshot {
 	assert.That(!s.IsHalfApplied(), "a snapshot holds only whole frames")
 	return &Snapshot{
 		Summary: s.Summary, accounts: s.accounts.Freeze(), streams: s.streams.Freeze(), clients: s.clients.Freeze(),
-		topics: s.Topics.Freeze(), producers: s.producers.Freeze(), groups: s.groups.Freeze(), older: s.older.Freeze(),
-		bases: s.bases.Freeze(), cursors: s.Cursors.Freeze(), txns: s.txns.Freeze(), lasting: s.lasting.freeze(),
-		authorship: s.authorship.freeze(), withheld: s.Withheld.freeze(),
+		topics: s.Topics.Freeze(), producers: s.producers.Freeze(), groups: s.Groups.Freeze(), older: s.older.Freeze(),
+		bases: s.bases.Freeze(), cursors: s.Cursors.Freeze(), txns: s.Txns.Freeze(), lasting: s.lasting.freeze(),
+		authorship: s.authorship.freeze(), withheld: s.Withheld.Freeze(),
 	}
 }
 
@@ -81,7 +82,6 @@ func Decode(data []byte) (*State, error) {
 	if version < 4 {
 		s.inherit(false)
 	}
-	indexGroups(s)
 	if s.Cleaning.Expired > 0 {
 		s.expiredBy = s.LogID.End
 	}
@@ -148,11 +148,11 @@ func (s decoded) Fields(c *wire.Codec) {
 	s.clients.Decode(c, func(row *client) { s.accounts.Require(c, row.account) })
 	s.Topics.Decode(c)
 	s.producers.Decode(c, func(row *producer) { s.accounts.Require(c, row.account) })
-	s.groups.Decode(c, func(row *group) { s.accounts.Require(c, row.account) })
+	s.Groups.Decode(c)
 	s.older.Adopt(c, func(*stream) {})
 	s.bases.Decode(c, func(*packs.Base) {})
 	s.Cursors.Decode(c)
-	s.decodeTxns(c)
+	s.Txns.Decode(c)
 	if s.inherited.Fields(c); c.Since(6) {
 		s.lasting.Fields(c)
 		s.authorship.Fields(c)

@@ -17,10 +17,12 @@ import (
 
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/state/cursors"
+	"tideline/internal/core/state/groups"
 	"tideline/internal/core/state/logclock"
 	"tideline/internal/core/state/quota"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/state/topics"
+	"tideline/internal/core/state/txns"
 	"tideline/internal/core/storage/hashtree"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/storage/packs"
@@ -90,12 +92,9 @@ type State struct {
 	// What only the Kafka door needs.
 	Topics    topics.Table
 	producers table.Table[producer]
-	groups    table.Table[group]
-	txns      table.Table[txn]
-	txnIndex  txnIndex
-	Withheld  Withheld
-	// groupsByTopic has the slots of the groups with offsets in memory for each topic. It is worked out from the rows.
-	groupsByTopic table.Lists[int]
+	Groups    groups.Table
+	Txns      txns.Table
+	Withheld  txns.Withheld
 
 	applying        applying
 	isLent          bool
@@ -180,10 +179,10 @@ func New(membership wire.Membership) *State {
 		clients:   table.New((*client).Fields),
 		bases:     table.New((*packs.Base).Fields),
 		Cursors:   cursors.New(),
-		txns:      table.New((*txn).Fields),
+		Txns:      txns.New(),
 		Topics:    topics.New(),
 		producers: table.New((*producer).Fields),
-		groups:    table.New((*group).Fields),
+		Groups:    groups.New(),
 	}
 	s.link()
 	return s
@@ -193,8 +192,7 @@ func New(membership wire.Membership) *State {
 func (s *State) LimitCaches(rows int) {
 	if rows > 0 {
 		s.streams.CacheRows, s.clients.CacheRows = rows, rows
-		s.producers.CacheRows, s.groups.CacheRows, s.bases.CacheRows = rows, rows, rows
-		s.txns.CacheRows = rows
+		s.producers.CacheRows, s.bases.CacheRows = rows, rows
 		for _, part := range s.parts() {
 			part.LimitCache(rows)
 		}
@@ -327,12 +325,8 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.Cleaning.Erasures.Finish(command.Count)
 	case *wire.Trim:
 		s.trim(command)
-	case *wire.ChangeGroup:
-		s.changeGroup(command)
 	case *wire.DealShards:
 		s.Coordinators.DealShards, s.Coordinators.Deals = *command, s.Coordinators.Deals+1
-	case *wire.ChangeTxn:
-		s.changeTxn(command, frame.LogID())
 	case *wire.ChangeUsers:
 		s.Users = s.Users.With(command, frame.LogID())
 		s.authorship.begun = s.authorship.begun || !command.IsV1()

@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 
+	"tideline/internal/core/state/parts"
 	"tideline/internal/core/state/quota"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
@@ -30,7 +31,7 @@ type life struct {
 	deleted bool // A user has removed all of its entries, and no condition on it holds.
 	expired bool // Retention has, and its index is forgotten.
 
-	shelved string // If it is not empty, the row is no stream's. See shelf.go.
+	shelved parts.Shelved // If it is not empty, the row is no stream's. See shelf.go.
 }
 
 // The flags with which an encoded row begins.
@@ -65,7 +66,7 @@ func (l *life) Fields(c *wire.Codec) {
 		c.Text(&l.owner)
 	}
 	if flags&isShelf != 0 {
-		c.Text(&l.shelved)
+		c.Text((*string)(&l.shelved))
 	}
 	if flags&hasStart != 0 {
 		wire.Uint(c, &l.start)

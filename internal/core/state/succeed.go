@@ -3,11 +3,12 @@ package state
 import (
 	"slices"
 
+	"tideline/internal/core/state/parts"
 	"tideline/internal/core/wire"
 )
 
 // leastIssuedLeap is more client IDs than the lost part of any history can have handed out.
-const leastIssuedLeap, leapSpread = 1 << 40, 1 << 48
+const leastIssuedLeap, leapSpread = countLeapDivisor * parts.LeastLeap, 1 << 48
 
 // Succession is what a seed says of the cluster that starts from it. No frame changes it.
 type Succession struct {

@@ -5,6 +5,7 @@ import (
 
 	"tideline/internal/core/state/quota"
 	"tideline/internal/core/state/table"
+	"tideline/internal/core/state/txns"
 	"tideline/internal/core/wire"
 )
 
@@ -39,7 +40,7 @@ func (c ColdPlan) Sweeps() (sweeps Sweeps) {
 
 // shelfSweeps ends an issued ID when it would have ended in memory. A producer has no such term, since its retries are safe only while
 // it is remembered. It goes once it has long been idle and its user has taken half of its room on the shelf. So does a transactional ID.
-func (c ColdPlan) shelfSweeps() (ids, producers, txns Sweep) {
+func (c ColdPlan) shelfSweeps() (ofIDs, ofProducers, ofTxns Sweep) {
 	now, pressedIdle, endedID := c.state.clock.Age, c.limits.ClientIdleMillis/PressedIdleDivisor, c.state.Cold.shelved.endedID
 	idleBefore, basis := now-c.limits.ClientIdleMillis, [2]uint64{1, uint64(now / max(pressedIdle, 1))}
 	shortOfIDs, shortOfShelf := make(map[string]bool), make(map[string]bool)
@@ -52,30 +53,30 @@ func (c ColdPlan) shelfSweeps() (ids, producers, txns Sweep) {
 		}
 	}
 	if c.state.Cold.shelved.issued+c.state.Cold.shelved.keys > 0 {
-		ids = Sweep{clientShelf + wire.IssuedPrefix, basis, func(name, value []byte) bool {
+		ofIDs = Sweep{clientShelf + wire.IssuedPrefix, basis, func(name, value []byte) bool {
 			var row client
 			content, id := encodedStream(value).life(), string(name[len(clientShelf):])
 			mayGoEarly := shortOfIDs[content.owner] && !wire.IsIdempotencyID(id)
-			return content.unpack(&row) &&
+			return content.shelved.Unpack(&row) &&
 				(row.usedAt < idleBefore || row.usedAt < now-pressedIdle && mayGoEarly || isHandedOut(id) && uint64(ProducerID(id)) <= endedID)
 		}}
 	}
 	if len(shortOfShelf) > 0 {
-		producers = Sweep{producerShelf, basis, func(_, value []byte) bool {
+		ofProducers = Sweep{producerShelf, basis, func(_, value []byte) bool {
 			var row producer
 			content := encodedStream(value).life()
-			return shortOfShelf[content.owner] && content.unpack(&row) && row.usedAt < idleBefore
+			return shortOfShelf[content.owner] && content.shelved.Unpack(&row) && row.usedAt < idleBefore
 		}}
 	}
 	if len(shortOfShelf) > 0 && c.state.Cold.shelved.txns > 0 {
-		idleBefore := now - txnIdleFactor*c.limits.ClientIdleMillis
-		txns = Sweep{txnShelf, basis, func(_, value []byte) bool {
-			var row txn
+		idleBefore := now - txns.IdleFactor*c.limits.ClientIdleMillis
+		ofTxns = Sweep{txnShelf, basis, func(_, value []byte) bool {
+			var row txns.Row
 			content := encodedStream(value).life()
-			return shortOfShelf[content.owner] && content.unpackTxn(&row) && row.usedAt < idleBefore
+			return shortOfShelf[content.owner] && txns.Unpack(content.shelved, &row) && row.UsedAt < idleBefore
 		}}
 	}
-	return ids, producers, txns
+	return ofIDs, ofProducers, ofTxns
 }
 
 func (sweeps *Sweeps) findsDue(name, value []byte) bool {
@@ -135,10 +136,10 @@ func (c ColdPlan) ExpireShelved(names []string, maxBytes int) (commands []wire.C
 		case clientShelf:
 			commands = append(commands, c.expireClient(key))
 		case txnShelf:
-			commands = append(commands, c.Txns().planChore(key, content.owner, wire.ForgetTxn, &maxBytes))
+			commands = append(commands, c.Txns().PlanChore(key, content.owner, wire.ForgetTxn, &maxBytes))
 		default:
 			var row producer
-			content.unpack(&row)
+			content.shelved.Unpack(&row)
 			commands = append(commands, c.forgetProducer(key, &row))
 		}
 	}

@@ -80,7 +80,7 @@ func TestATransactionThatLostRecordsWithTheirTopicCanOnlyAbort(t *testing.T) {
 	c.stage(wire.SequenceGap, "out#1", 0, "of the deleted topic") // A late copy.
 	c.stage(wire.OK, "out#1", 1, "of its successor")
 	c.step(wire.Busy, wire.CommitTxn)
-	if l.commit(); !l.state.txn("writer").Publishing {
+	if l.commit(); !l.state.Txns.Get("writer").Publishing {
 		t.Error("the next transaction has not been decided")
 	}
 }

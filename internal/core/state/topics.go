@@ -62,7 +62,8 @@ func (s *State) setTopic(command *wire.SetTopic) {
 		endTopic(s, command.Name)
 	case isMadeAgain: // An earlier release's deletion only hid them.
 		s.Topics.NoteOffsetDrop(command.Name)
-		dropOffsetsIn(s, command.Name)
+		s.Groups.TopicDeleted(command.Name)
+		s.Txns.VoidOffsetsIn(command.Name)
 	}
 }
 

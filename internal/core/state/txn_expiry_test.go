@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/core/state/parts"
 	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/txns"
 	"tideline/internal/core/wire"
 )
 
@@ -13,9 +15,9 @@ import (
 func (l *leader) idleOutTxns(shelfBytes int) {
 	l.commit()
 	l.planner.limits.GenerationBytes, l.planner.limits.ShelfBytes = 1<<20, shelfBytes
-	l.state.clock.Age += (txnIdleFactor + 1) * l.planner.limits.ClientIdleMillis
-	l.commands = l.planner.Txns().Expiries(1 << 20)
-	if l.commit(); l.state.txns.Count() > 0 {
+	l.state.clock.Age += (txns.IdleFactor + 1) * l.planner.limits.ClientIdleMillis
+	l.commands = l.planner.Cold().ExpireTxns(1 << 20)
+	if l.commit(); l.state.Txns.Count() > 0 {
 		l.t.Fatal("an idle ID is still in memory")
 	}
 }
@@ -65,7 +67,7 @@ func TestARescueFencesAShelvedIDsProducer(t *testing.T) {
 
 func TestAFullShelfGivesUpOldTransactionalIDs(t *testing.T) {
 	c := newLeader(t, New(wire.Membership{}), roomyLimits()).initTxn("writer")
-	c.idleOutTxns(txnRowBytes)
+	c.idleOutTxns(txns.RowBytes)
 	cold := c.planner.Cold()
 	c.commands, _ = cold.ExpireShelved(cold.Outlived(new(cold.Sweeps()), 10), 1<<20)
 	if c.commit(); c.state.accounts.Total != (quota.Usage{}) {
@@ -85,16 +87,16 @@ func TestACommitIsNotCalledFailedThoughTheShelfIsFull(t *testing.T) {
 
 func TestAFullShelfRefusesNewTransactionalIDsAndForgetsNoneEarly(t *testing.T) {
 	limits := roomyLimits()
-	limits.GenerationBytes, limits.Quotas.Default.StateBytes = 1<<20, 100*txnRowBytes
+	limits.GenerationBytes, limits.Quotas.Default.StateBytes = 1<<20, 100*txns.RowBytes
 	l := newLeader(t, New(wire.Membership{}), limits)
 	first, made := l.initTxn("first"), 1
 	for ; l.decide(&wire.TxnRequest{Action: wire.InitTxn, TxnRef: wire.TxnRef{Name: fmt.Sprint(made)}, Timeout: time.Minute}).Code == wire.OK; made++ {
 		l.commit()
 	}
-	l.state.clock.Age += (txnIdleFactor - 1) * limits.ClientIdleMillis
-	l.commands = l.planner.Txns().Expiries(1 << 20)
-	if l.commit(); l.state.txns.Count() != made || made > 60 {
-		t.Errorf("of %d IDs, %d are left before their time", made, l.state.txns.Count())
+	l.state.clock.Age += (txns.IdleFactor - 1) * limits.ClientIdleMillis
+	l.commands = l.planner.Cold().ExpireTxns(1 << 20)
+	if l.commit(); l.state.Txns.Count() != made || made > 60 {
+		t.Errorf("of %d IDs, %d are left before their time", made, l.state.Txns.Count())
 	}
 	first.raiseEpoch(wire.OK)
 	l.idleOutTxns(0)
@@ -103,10 +105,10 @@ func TestAFullShelfRefusesNewTransactionalIDsAndForgetsNoneEarly(t *testing.T) {
 
 func TestARowThatVersion6ShelvedIsRead(t *testing.T) {
 	c := withStagedOffset(t)
-	row := c.planner.Txns().txn(c.Name)
+	row := c.planner.Txns().Row(c.Name)
 	encoded := wire.Marshal(nil, &row)
-	content := life{shelved: string(encoded[:len(encoded)-len(wire.Marshal(nil, &row.outcomes))-1])}
-	if loaded := new(txn); !content.unpackTxn(loaded) || loaded.TxnHead != row.TxnHead || loaded.outcomes.isKept {
+	content := life{shelved: parts.Shelved(encoded[:len(encoded)-len(wire.Marshal(nil, &row.Outcomes))-1])}
+	if loaded := new(txns.Row); !txns.Unpack(content.shelved, loaded) || loaded.TxnHead != row.TxnHead || loaded.Outcomes.IsKept {
 		t.Errorf("it is read as %+v", loaded)
 	}
 }
@@ -116,7 +118,7 @@ func TestACommitIsNotCalledFailedThoughItsIDHasAnotherProducer(t *testing.T) {
 	committer.step(wire.OK, wire.CommitTxn)
 	fenced := committer.initTxn(committer.Name)
 	fenced.step(wire.OK, wire.ExtendTxn)
-	for range keptOutcomes - 1 {
+	for range txns.KeptOutcomes - 1 {
 		heir := committer.initTxn(committer.Name)
 		heir.step(wire.OK, wire.ExtendTxn)
 		heir.step(wire.OK, wire.CommitTxn)
@@ -131,7 +133,7 @@ func TestACommitIsNotCalledFailedThoughItsIDHasAnotherProducer(t *testing.T) {
 
 // The shelf fills only as rows grow idle, so a burst could leave more in memory than it will take, and those would stay for their time.
 func TestABurstOfKeysOrIDsLeavesHalfOfTheMemoryOnceTheShelfHasTakenItsShare(t *testing.T) {
-	const most = 200 * txnRowBytes
+	const most = 200 * txns.RowBytes
 	for kind, add := range map[string]func(l *leader, name string) wire.Result{
 		"keys": func(l *leader, name string) wire.Result {
 			return l.decide(appendTo("s", wire.IdempotencyID(name, ""), 1, wire.Record{}))
@@ -147,7 +149,7 @@ func TestABurstOfKeysOrIDsLeavesHalfOfTheMemoryOnceTheShelfHasTakenItsShare(t *t
 			for made := 0; add(l, fmt.Sprint(made)).Code == wire.OK; made++ {
 				l.commit()
 			}
-			if used := l.planner.budget.UsedBy("")[quota.ExpirableBytes]; used < most/2-2*txnRowBytes || used > most/2+int64(shelf)+2*txnRowBytes {
+			if used := l.planner.budget.UsedBy("")[quota.ExpirableBytes]; used < most/2-2*txns.RowBytes || used > most/2+int64(shelf)+2*txns.RowBytes {
 				t.Errorf("%s take %d of %d bytes, and the shelf has room for %d", kind, used, most, shelf)
 			}
 		}

@@ -71,7 +71,7 @@ func TestACommitDoesNotBringBackADeletedGroup(t *testing.T) {
 	c := withStagedOffset(t)
 	c.expect(wire.OK, &wire.GroupRequest{ChangeGroup: wire.ChangeGroup{Name: "g", Delete: true}})
 	c.step(wire.OK, wire.CommitTxn)
-	if c.commit(); c.state.groups.Get("g") != nil {
+	if c.commit(); c.state.Groups.Get("g") != nil {
 		t.Error("the group is back")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/txns"
 	"tideline/internal/core/wire"
 )
 
@@ -29,7 +30,7 @@ func (l *leader) createTopic(name string, partitions uint32) {
 func (c *txnClient) step(want wire.Code, action wire.TxnAction, streams ...string) {
 	c.t.Helper()
 	if action == wire.CommitTxn {
-		streams = new(c.planner.Txns().txn(c.Name)).view("", false).Streams
+		streams = new(c.planner.Txns().Row(c.Name)).View("", false).Streams
 	}
 	if result := c.expect(want, &wire.TxnRequest{Action: action, TxnRef: c.TxnRef, Streams: streams}); want == wire.OK {
 		c.Number = uint64(result.Sequence)
@@ -69,7 +70,7 @@ func TestOnlyOneTransactionsPartitionsAreLimited(t *testing.T) {
 	c.stage(wire.SequenceGap, "day-0", 0, "first") // A late copy.
 	c.stage(wire.OK, "day-0", 1, "second")
 	c.initTxn("writer")
-	if c.commit(); new(c.state.txn("writer")).charge("")[quota.StateBytes] != txnRowBytes {
+	if c.commit(); new(c.state.Txns.Get("writer")).Charge("")[quota.StateBytes] != txns.RowBytes {
 		t.Error("a new epoch is still charged for the old one's partitions")
 	}
 }
@@ -102,7 +103,7 @@ func TestAStreamsRosterAbortsItsFormerWorkersThoughTheyHaveNoOffsets(t *testing.
 	l.expect(wire.OK, &wire.GroupRequest{ChangeGroup: wire.ChangeGroup{Name: "g", Group: wire.Group{Roster: []byte{1}}, Txn: workers}})
 	l.commit()
 	for name, want := range staysOpen {
-		if row := l.state.txn(name); row.IsOpen() != want {
+		if row := l.state.Txns.Get(name); row.IsOpen() != want {
 			t.Errorf("%s is open: %v", name, !want)
 		}
 	}
@@ -145,18 +146,18 @@ func TestALargeTransactionIsDecidedOnlyOnceItsRoomIsAllocated(t *testing.T) {
 	c.stage(wire.OK, "in", 1, "debit")
 	c.restart()
 	txns, whole := c.planner.Txns(), c.planner.limits.WholeTxnBytes
-	txns.SetAllocated(RoomForPieces(c.state, whole) - 1)
+	txns.SetAllocated(c.state.Txns.RoomForPieces(whole) - 1)
 	c.step(wire.Busy, wire.CommitTxn)
 	if c.commit(); txns.NextPiece() != nil {
 		t.Fatal("it was decided though other files could take its room")
 	}
-	txns.SetAllocated(RoomForPieces(c.state, whole))
+	txns.SetAllocated(c.state.Txns.RoomForPieces(whole))
 	c.step(wire.Busy, wire.CommitTxn)
 	for range 2 {
 		c.commit()
 		c.expect(wire.OK, txns.NextPiece())
 	}
-	if c.commit(); RoomForPieces(c.state, whole) != 0 {
+	if c.commit(); c.state.Txns.RoomForPieces(whole) != 0 {
 		t.Error("room is still kept for it once it is published")
 	}
 }
@@ -169,8 +170,8 @@ func TestADeletedStreamTakesItsOffsetsAndStagedRecords(t *testing.T) {
 	l.commit()
 	l.expect(wire.OK, &wire.TopicRequest{Action: wire.DeleteStream, Name: "s", Before: 1})
 	l.commit()
-	if offsets, row := l.state.CommittedOffsets("g"), l.state.txn("x"); len(offsets) > 0 || row.writes("s") {
-		t.Errorf("the group has %v, and the record is staged: %v", offsets, row.writes("s"))
+	if offsets, row := l.state.CommittedOffsets("g"), l.state.Txns.Get("x"); len(offsets) > 0 || row.Writes("s") {
+		t.Errorf("the group has %v, and the record is staged: %v", offsets, row.Writes("s"))
 	}
 }
 

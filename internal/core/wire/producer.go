@@ -139,3 +139,6 @@ func (p *RetryHints) code(c *Codec) {
 		p.Doubted.Fields(c)
 	}
 }
+
+// SequenceMask has the bits of a Kafka producer's sequence numbers, which wrap.
+const SequenceMask = 1<<31 - 1

@@ -18,3 +18,7 @@ type Limits struct {
 	DeleteOld      bool
 	LeastAgeMillis int64
 }
+
+// PressedIdleDivisor gives how long a row must be idle to expire early. At the default it is over five minutes, and a
+// Kafka producer gives up its retries after two.
+const PressedIdleDivisor = 256

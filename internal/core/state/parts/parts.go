@@ -40,6 +40,9 @@ type Part interface {
 	Restored(leap uint64)
 }
 
+// LeastLeap is the least that Part.Restored is given.
+const LeastLeap = 1 << 36
+
 // Frozen is a part as it once was. Any thread may use it. A table.Frozen is one.
 type Frozen interface {
 	// Size is about that of the encoding.

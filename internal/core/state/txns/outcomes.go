@@ -1,32 +1,33 @@
-package state
+package txns
 
 import (
 	"math"
 
+	"tideline/internal/core/state/parts"
 	"tideline/internal/core/wire"
 )
 
-// keptOutcomes is how many of an ID's former producers it remembers. Each epoch counts as one.
-const keptOutcomes = 64
+// KeptOutcomes is how many of an ID's former producers it remembers. Each epoch counts as one.
+const KeptOutcomes = 64
 
 // outcomes says which of them committed their last transactions, so that a retried commit is not called fenced.
 type outcomes struct {
-	isKept    bool // Only since a wire.InitTxnKeepingOutcomes, so that an older log replays to the state that it gave before.
+	IsKept    bool // Only since a wire.InitTxnKeepingOutcomes, so that an older log replays to the state that it gave before.
 	count     uint8
 	committed uint64 // Bit 0 is for the latest.
 }
 
 func (o *outcomes) add(committed bool) {
-	if !o.isKept {
+	if !o.IsKept {
 		return
 	}
-	if o.count, o.committed = min(o.count+1, keptOutcomes), o.committed<<1; committed {
+	if o.count, o.committed = min(o.count+1, KeptOutcomes), o.committed<<1; committed {
 		o.committed |= 1
 	}
 }
 
 func (o *outcomes) Fields(c *wire.Codec) {
-	c.Bool(&o.isKept)
+	c.Bool(&o.IsKept)
 	wire.Uint(c, &o.count)
 	wire.Uint(c, &o.committed)
 }
@@ -40,20 +41,20 @@ func stepsSince(former, present wire.TxnProducer) int {
 }
 
 // mayHaveIssued is false for a producer from before a rescue, whose commit has the answers of refuseRescuedCommit.
-func (p TxnPlan) mayHaveIssued(id uint64) bool {
-	highest := firstTxnProducer + p.txns.Planned
+func (p *Plan) mayHaveIssued(id uint64) bool {
+	highest := firstTxnProducer + p.planned.Planned
 	return firstTxnProducer <= id && id <= highest && !isRescueBetween(id, highest)
 }
 
 // recallCommit answers the commit of a former producer, unless that is known not to have committed.
-func (t *txn) recallCommit(asked *wire.TxnRef, wasIssued bool) *wire.Result {
+func (t *Row) recallCommit(asked *wire.TxnRef, wasIssued bool) *wire.Result {
 	former, steps := asked.Producer, stepsSince(asked.Producer, t.Producer)
 	switch {
-	case !wasIssued || t.exists() && (steps <= 0 || former.ID > t.Producer.ID):
+	case !wasIssued || t.Exists() && (steps <= 0 || former.ID > t.Producer.ID):
 		return nil
-	case steps > int(t.outcomes.count):
+	case steps > int(t.Outcomes.count):
 		return new(wire.Refusal(wire.Unchecked, "transactional ID %q no longer knows whether its producer %d committed in epoch %d", asked.Name, former.ID, former.Epoch))
-	case t.outcomes.committed>>(steps-1)&1 == 0:
+	case t.Outcomes.committed>>(steps-1)&1 == 0:
 		return nil
 	}
 	result := goOnAs(former, 0) // It has been fenced since, so it is told nothing that it could go on with.
@@ -61,7 +62,7 @@ func (t *txn) recallCommit(asked *wire.TxnRef, wasIssued bool) *wire.Result {
 	return &result
 }
 
-// unpackTxn is unpack for a row whose form has changed. The shelf has no versions, but version 7 only added to the end.
-func (l *life) unpackTxn(row *txn) bool {
-	return l.unpack(row) || l.shelved != "" && wire.UnmarshalVersion([]byte(l.shelved), 6, row) == nil
+// Unpack reads a row whose form has changed. The shelf has no versions, but version 7 only added to the end.
+func Unpack(content parts.Shelved, row *Row) bool {
+	return content.Unpack(row) || content != "" && wire.UnmarshalVersion([]byte(content), 6, row) == nil
 }

@@ -1,4 +1,4 @@
-package state
+package txns
 
 import (
 	"cmp"
@@ -19,37 +19,37 @@ import (
 // piecesPerWhole is how many pieces are as large as a transaction that needs none.
 const piecesPerWhole = 16
 
-func (t *txn) decide() {
-	t.streams = slices.Clone(t.streams)
-	for i, stream := range t.streams {
+func (t *Row) decide() {
+	t.Streams = slices.Clone(t.Streams)
+	for i, stream := range t.Streams {
 		for _, staged := range stream.batches() {
-			t.unpublished = append(t.unpublished, wire.StreamBatch{Stream: stream.name, Batch: staged.Batch})
+			t.Unpublished = append(t.Unpublished, wire.StreamBatch{Stream: stream.Name, Batch: staged.Batch})
 		}
-		t.streams[i] = new(*stream)
-		t.streams[i].newest = nil
+		t.Streams[i] = new(*stream)
+		t.Streams[i].newest = nil
 	}
 	t.Publishing = true
 }
 
-func (t *txn) publish(batches int) {
-	for _, part := range t.unpublished[:batches] {
+func (t *Row) publish(batches int) {
+	for _, part := range t.Unpublished[:batches] {
 		t.bytes -= stagedRowBytes + int64(len(part.Batch))
 	}
-	t.unpublished = t.unpublished[batches:]
+	t.Unpublished = t.Unpublished[batches:]
 }
 
-func (t *txn) writes(stream string) bool { return t.stream(stream).records > 0 }
+func (t *Row) Writes(stream string) bool { return t.stream(stream).records > 0 }
 
-func (t *txn) writesTopic(topic string) bool {
-	return slices.ContainsFunc(t.streams, func(s *txnStream) bool { return s.writesTopic(topic) })
+func (t *Row) writesTopic(topic string) bool {
+	return slices.ContainsFunc(t.Streams, func(s *txnStream) bool { return s.writesTopic(topic) })
 }
 
 func (s *txnStream) writesTopic(topic string) bool {
-	return s.records > 0 && topicOf(s.name) == topic
+	return s.records > 0 && topicOf(s.Name) == topic
 }
 
-func (t *txn) overlaps(other *txn) bool {
-	return slices.ContainsFunc(t.streams, func(s *txnStream) bool { return s.records > 0 && other.writes(s.name) }) ||
+func (t *Row) overlaps(other *Row) bool {
+	return slices.ContainsFunc(t.Streams, func(s *txnStream) bool { return s.records > 0 && other.Writes(s.Name) }) ||
 		slices.ContainsFunc(t.offsets, func(offset txnOffset) bool {
 			_, found := slices.BinarySearchFunc(other.offsets, offset, txnOffset.compare)
 			return found
@@ -62,7 +62,7 @@ func stillPublishing() *wire.Result {
 }
 
 // answerWhilePublishing also tells a request to commit this very transaction that it has been decided.
-func (t *txn) answerWhilePublishing(request *wire.TxnRequest) wire.Result {
+func (t *Row) answerWhilePublishing(request *wire.TxnRequest) wire.Result {
 	result := *stillPublishing()
 	if request.Action == wire.CommitTxn && request.Producer == t.Producer && t.checkNumber(&request.TxnRef) == nil {
 		result.Index = wire.Index(t.Producer.ID)
@@ -70,13 +70,13 @@ func (t *txn) answerWhilePublishing(request *wire.TxnRequest) wire.Result {
 	return result
 }
 
-func (s *State) publishingTxns() (keys []string) {
-	for _, key := range s.txnIndex.open {
-		if s.txn(key).Publishing {
+func (t *Table) publishingTxns() (keys []string) {
+	for _, key := range t.index.open {
+		if t.Get(key).Publishing {
 			keys = append(keys, key)
 		}
 	}
-	slices.SortStableFunc(keys, func(a, b string) int { return inPublishingOrder(new(s.txn(a)), new(s.txn(b))) })
+	slices.SortStableFunc(keys, func(a, b string) int { return inPublishingOrder(new(t.Get(a)), new(t.Get(b))) })
 	return keys
 }
 
@@ -88,23 +88,23 @@ type publication struct {
 }
 
 // awaitPieces returns stillPublishing if a transaction that matches is, and otherwise nil.
-func (p TxnPlan) awaitPieces(matches func(*txn) bool) *wire.Result {
-	for _, each := range p.txns.publishing {
-		if row := p.txn(each.key); matches(&row) {
+func (p *Plan) awaitPieces(matches func(*Row) bool) *wire.Result {
+	for _, each := range p.publishing {
+		if row := p.Row(each.key); matches(&row) {
 			return stillPublishing()
 		}
 	}
 	return nil
 }
 
-func (p TxnPlan) awaitPiecesFor(topic string) *wire.Result {
-	return p.awaitPieces(func(row *txn) bool { return row.writesTopic(topic) })
+func (p *Plan) AwaitPiecesFor(topic string) *wire.Result {
+	return p.awaitPieces(func(row *Row) bool { return row.writesTopic(topic) })
 }
 
-func (p TxnPlan) needsPieces(row *txn) bool { return row.weight > p.limits.WholeTxnBytes }
+func (p *Plan) needsPieces(row *Row) bool { return row.weight > p.Limits.WholeTxnBytes }
 
 // judgeCommit is for a request to commit a transaction that has batches. It returns nil if that request is to decide it.
-func (p TxnPlan) judgeCommit(row *txn, permitted []string) *wire.Result {
+func (p *Plan) judgeCommit(row *Row, permitted []string) *wire.Result {
 	if refusal := p.checkPublishable(row); refusal != nil {
 		return refusal
 	}
@@ -112,11 +112,11 @@ func (p TxnPlan) judgeCommit(row *txn, permitted []string) *wire.Result {
 		return &wire.Result{Code: wire.Busy, Detail: "the transaction has batches to publish"}
 	}
 	// No piece may be refused, so this is the last chance.
-	for _, stream := range row.streams {
-		if _, found := slices.BinarySearch(permitted, stream.name); !found && stream.records > 0 {
+	for _, stream := range row.Streams {
+		if _, found := slices.BinarySearch(permitted, stream.Name); !found && stream.records > 0 {
 			return &wire.Result{Code: wire.Busy, Detail: "the transaction has changed since its partitions were read"}
 		}
-		topic := topicOf(stream.name)
+		topic := topicOf(stream.Name)
 		for staged, policy := stream.newest, p.topics.Policy(topic); staged != nil; staged = staged.older {
 			if refusal := topics.CheckPolicy(topic, policy, staged.Batch, stream.keyless); refusal != nil {
 				return refusal
@@ -126,62 +126,62 @@ func (p TxnPlan) judgeCommit(row *txn, permitted []string) *wire.Result {
 	if !p.hasRoomToPublish(row.bytes) {
 		return p.refuseUnpublishable()
 	}
-	if p.txns.roomToPublish(row.bytes) > p.txns.allocated { // Until then other files could take it.
+	if p.roomToPublish(row.bytes) > p.allocated { // Until then other files could take it.
 		return &wire.Result{Code: wire.Busy, Offset: wire.AwaitsPieces, Detail: "room is being set aside for so large a transaction: ask again"}
 	}
 	return nil
 }
 
-func (p TxnPlan) refuseUnpublishable() *wire.Result {
-	if p.txns.headroomIsUnknown {
+func (p *Plan) refuseUnpublishable() *wire.Result {
+	if p.headroomIsUnknown {
 		return &wire.Result{Code: wire.Busy, Detail: "the leader has yet to hear whether a majority's disks have room for so large a transaction"}
 	}
 	return &wire.Result{Code: wire.DiskFull, Detail: "the replicas' disks have no room to commit so large a transaction: commit more often, or free some space"}
 }
 
 // SetHeadroom says how far the log can grow before a majority's disks are full. It is 0 if that is not known.
-func (p TxnPlan) SetHeadroom(bytes int64, known bool) {
-	p.txns.headroom, p.txns.headroomIsUnknown = bytes, !known
+func (p *Plan) SetHeadroom(bytes int64, known bool) {
+	p.headroom, p.headroomIsUnknown = bytes, !known
 }
 
 // SetAllocated says how much of that is in files that they have allocated.
-func (p TxnPlan) SetAllocated(bytes int64) { p.txns.allocated = bytes }
+func (p *Plan) SetAllocated(bytes int64) { p.allocated = bytes }
 
 // RoomForPieces is how much a replica should allocate ahead, so that the open transactions can be decided.
-func RoomForPieces(s *State, wholeTxnBytes int) int64 {
-	if s.txnIndex.weight <= wholeTxnBytes {
+func (t *Table) RoomForPieces(wholeTxnBytes int) int64 {
+	if t.index.weight <= wholeTxnBytes {
 		return 0
 	}
-	return withFileEnds(s.txnIndex.bytes)
+	return withFileEnds(t.index.bytes)
 }
 
 // withFileEnds allows for segments that end where the next piece does not fit.
 func withFileEnds(bytes int64) int64 { return bytes + bytes/4 }
 
 // roomToPublish is for so many bytes, and those of the transactions that have been decided.
-func (p *plannedTxns) roomToPublish(bytes int64) int64 {
+func (p *Plan) roomToPublish(bytes int64) int64 {
 	for _, each := range p.publishing {
 		bytes += each.bytes
 	}
 	return withFileEnds(bytes)
 }
 
-func (p TxnPlan) hasRoomToPublish(bytes int64) bool {
-	return p.txns.roomToPublish(bytes) <= p.txns.headroom
+func (p *Plan) hasRoomToPublish(bytes int64) bool {
+	return p.roomToPublish(bytes) <= p.headroom
 }
 
 // NeedsAllRoom reports whether any other write could leave a transaction half published. It does not look at the state.
-func (p TxnPlan) NeedsAllRoom() bool {
-	return len(p.txns.publishing) > 0 && !p.txns.headroomIsUnknown && !p.hasRoomToPublish(0)
+func (p *Plan) NeedsAllRoom() bool {
+	return len(p.publishing) > 0 && !p.headroomIsUnknown && !p.hasRoomToPublish(0)
 }
 
-func (p TxnPlan) checkPublishable(row *txn) *wire.Result {
+func (p *Plan) checkPublishable(row *Row) *wire.Result {
 	if row.lostRecords {
 		return new(wire.Refusal(wire.NoTopic, "a topic was deleted with some of the transaction's records"))
 	}
-	for _, stream := range row.streams {
+	for _, stream := range row.Streams {
 		if stream.records > 0 {
-			if refusal := cmp.Or(p.checkPartition(stream.name), p.Cold().refuseClosed([]wire.StreamBatch{{Stream: stream.name}})); refusal != nil {
+			if refusal := cmp.Or(p.checkPartition(stream.Name), p.log.RefuseClosed(stream.Name)); refusal != nil {
 				return refusal
 			}
 		}
@@ -190,31 +190,31 @@ func (p TxnPlan) checkPublishable(row *txn) *wire.Result {
 }
 
 // NextPiece returns an append that the leader should queue, or nil. It makes the next once that has been planned.
-func (p TxnPlan) NextPiece() *wire.AppendRequest {
-	if len(p.txns.publishing) == 0 {
+func (p *Plan) NextPiece() *wire.AppendRequest {
+	if len(p.publishing) == 0 {
 		return nil
 	}
-	first := &p.txns.publishing[0]
+	first := &p.publishing[0]
 	// The batches are taken from the state, since a planned row's may lie in requests whose memory has been used again.
-	planned, applied := p.txn(first.key), p.state.txn(first.key)
+	planned, applied := p.Row(first.key), p.table.Get(first.key)
 	if first.offered == planned.Version || !applied.Publishing || applied.Number != planned.Number {
 		return nil
 	}
 	first.offered = planned.Version
-	rest := applied.unpublished[len(applied.unpublished)-len(planned.unpublished):]
+	rest := applied.Unpublished[len(applied.Unpublished)-len(planned.Unpublished):]
 	count, bytes := 1, len(rest[0].Batch)
-	for ; count < len(rest) && count != p.limits.WideBatches; count++ {
-		if bytes += len(rest[count].Batch); bytes > p.limits.WholeTxnBytes/piecesPerWhole {
+	for ; count < len(rest) && count != p.Limits.WideBatches; count++ {
+		if bytes += len(rest[count].Batch); bytes > p.Limits.WholeTxnBytes/piecesPerWhole {
 			break
 		}
 	}
-	owner := p.state.accounts.User(applied.account)
+	owner := p.table.Accounts.User(applied.Account)
 	return wire.NewPiece(txnName(first.key, owner), owner, planned.Version, rest[:count])
 }
 
 // OfferPiecesAgain follows the refusal of one. Should another still be waiting, only the first of the two is saved.
-func (p TxnPlan) OfferPiecesAgain() {
-	for i := range p.txns.publishing {
-		p.txns.publishing[i].offered = 0
+func (p *Plan) OfferPiecesAgain() {
+	for i := range p.publishing {
+		p.publishing[i].offered = 0
 	}
 }

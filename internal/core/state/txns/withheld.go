@@ -1,4 +1,4 @@
-package state
+package txns
 
 import (
 	"cmp"
@@ -21,8 +21,8 @@ type withheldStream struct {
 	offset wire.Offset
 }
 
-// takePiece follows the step of the piece's rider. first is the index of its first entry.
-func (w *Withheld) takePiece(piece *wire.Append, first wire.Index, isLast bool) {
+// TakePiece follows the step of the piece's rider. first is the index of its first entry.
+func (w *Withheld) TakePiece(piece *wire.Append, first wire.Index, isLast bool) {
 	if isLast {
 		*w = Withheld{}
 		return
@@ -86,7 +86,7 @@ func (w *Withheld) LowerEnds(view *wire.TopicView) {
 	}
 }
 
-func (w *Withheld) freeze() Withheld { return Withheld{streams: slices.Clip(w.streams)} }
+func (w *Withheld) Freeze() Withheld { return Withheld{streams: slices.Clip(w.streams)} }
 
 func (w *Withheld) Fields(c *wire.Codec) {
 	streams := w.streams
@@ -104,9 +104,9 @@ func (s *withheldStream) Fields(c *wire.Codec) {
 }
 
 // inPublishingOrder puts one that has had a piece first, and the others in the order of their decisions.
-func inPublishingOrder(a, b *txn) int {
-	rank := func(t *txn) uint64 {
-		if len(t.unpublished) < t.staged {
+func inPublishingOrder(a, b *Row) int {
+	rank := func(t *Row) uint64 {
+		if len(t.Unpublished) < t.staged {
 			return 0
 		}
 		return t.Version

@@ -1,4 +1,4 @@
-package state
+package txns
 
 import (
 	"slices"
@@ -20,10 +20,10 @@ func (l *lateness) spell() uint32 { return l.aborts%(1<<31-1) + 1 }
 
 // hasPassedAbort reports whether a stream has had a batch since the last abort. If its producer never renumbers, only a still
 // later batch can have its next number.
-func (t *txn) hasPassedAbort(stream string) bool { return t.stream(stream).stagedIn == t.spell() }
+func (t *Row) hasPassedAbort(stream string) bool { return t.stream(stream).stagedIn == t.spell() }
 
 // mayBeLate reports whether a batch may have been sent for an earlier transaction, and was given up there.
-func (t *txn) mayBeLate(asked *wire.TxnRef, stream string) bool {
+func (t *Row) mayBeLate(asked *wire.TxnRef, stream string) bool {
 	if t.isGuarded {
 		return t.MayBeEarlier(asked)
 	}
@@ -31,7 +31,7 @@ func (t *txn) mayBeLate(asked *wire.TxnRef, stream string) bool {
 }
 
 // extensionAt gives the action that logs an extension from a door, and a stream that other doors would refuse, or "".
-func (t *txn) extensionAt(mayIgnoreFailures bool, streams []string) (action wire.TxnAction, doubted string) {
+func (t *Row) extensionAt(mayIgnoreFailures bool, streams []string) (action wire.TxnAction, doubted string) {
 	switch guards := mayIgnoreFailures && !t.IsOpen() && t.EndedBy == t.Producer; {
 	case guards && len(streams) == 0:
 		return wire.BeginTxnAt, ""
@@ -46,17 +46,17 @@ func (t *txn) extensionAt(mayIgnoreFailures bool, streams []string) (action wire
 	return wire.ExtendTxn, ""
 }
 
-// TxnDoorAt is TxnAt, but the ID has a name only if its door still counts. Its streams are those that have yet to pass the abort,
+// DoorAt is ViewAt, but the ID has a name only if its door still counts. Its streams are those that have yet to pass the abort,
 // since whoever else asks about them is sent to that door too, and may not reach it.
-func TxnDoorAt(s *State, slot uint64, user string, now int64) (door wire.TxnDoor, view wire.TxnView, found bool) {
-	if slot >= uint64(s.txns.Slots()) {
+func (t *Table) DoorAt(slot uint64, user string, now int64) (door wire.TxnDoor, view wire.TxnView, found bool) {
+	if slot >= uint64(t.rows.Slots()) {
 		return door, view, false
 	}
-	row := s.txns.At(int(slot))
+	row := t.rows.At(int(slot))
 	if row.Name == "" || row.Value.door.Node == 0 || (time.Duration(now-row.Value.doorAt)*time.Millisecond).Abs() >= wire.TxnDoorLife {
 		return door, view, true
 	}
-	view, found = s.TxnAt(slot, user)
+	view, found = t.ViewAt(slot, user)
 	view.Streams = slices.DeleteFunc(view.Streams, row.Value.hasPassedAbort)
 	return row.Value.door, view, found
 }

@@ -1,9 +1,10 @@
-package state
+package txns
 
 import (
 	"cmp"
 	"slices"
 
+	"tideline/internal/core/state/groups"
 	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
@@ -31,7 +32,7 @@ func (o *txnOffset) Fields(c *wire.Codec) {
 	}
 }
 
-func (t *txn) stageOffsets(change *wire.ChangeGroup, step txnStep) {
+func (t *Row) stageOffsets(change *wire.ChangeGroup, step txnStep) {
 	t.open(step)
 	t.offsetsSteps = wire.OffsetsSteps{Latest: step.number, Previous: t.offsetsSteps.Latest}
 	staged := txnOffset{group: change.Name, member: change.Txn.Member}
@@ -39,7 +40,7 @@ func (t *txn) stageOffsets(change *wire.ChangeGroup, step txnStep) {
 		staged.step = step.number
 	}
 	var offsets []txnOffset
-	for _, staged.CommittedOffset = range latestInOrder(change.CommittedOffsets) {
+	for _, staged.CommittedOffset = range groups.LatestInOrder(change.CommittedOffsets) {
 		if holders := change.Txn.Holders; len(holders) > 0 {
 			staged.member = holders.Of(staged.Topic, staged.Partition)
 		}
@@ -60,7 +61,7 @@ func offsetsBytes(offsets []txnOffset) (bytes int64) {
 }
 
 // groups lists those that the transaction has offsets for, in order.
-func (t *txn) groups() (groups []string) {
+func (t *Row) groups() (groups []string) {
 	for _, offset := range t.offsets {
 		if len(groups) == 0 || groups[len(groups)-1] != offset.group {
 			groups = append(groups, offset.group)
@@ -69,7 +70,7 @@ func (t *txn) groups() (groups []string) {
 	return groups
 }
 
-func (t *txn) committedOffsetsOf(group string) (committedOffsets []wire.CommittedOffset) {
+func (t *Row) committedOffsetsOf(group string) (committedOffsets []wire.CommittedOffset) {
 	for _, offset := range t.offsets {
 		if offset.group == group && !offset.isVoid {
 			committedOffsets = append(committedOffsets, offset.CommittedOffset)
@@ -79,7 +80,7 @@ func (t *txn) committedOffsetsOf(group string) (committedOffsets []wire.Committe
 }
 
 // losesInputTo reports whether a roster gives another member a partition for which the transaction has an offset.
-func (t *txn) losesInputTo(roster *wire.ChangeGroup) bool {
+func (t *Row) losesInputTo(roster *wire.ChangeGroup) bool {
 	return slices.ContainsFunc(t.offsets, func(offset txnOffset) bool {
 		holder := roster.Txn.Holders.Of(offset.Topic, offset.Partition)
 		return offset.group == roster.Name && holder != 0 && holder != offset.member
@@ -87,13 +88,13 @@ func (t *txn) losesInputTo(roster *wire.ChangeGroup) bool {
 }
 
 // voidOffsets takes no step, since no decision depends on which offsets are void.
-func voidOffsets(s *State, txns []string, matches func(txnOffset) bool) {
+func (t *Table) voidOffsets(txns []string, matches func(txnOffset) bool) {
 	isDue := func(offset txnOffset) bool { return !offset.isVoid && matches(offset) }
 	for _, key := range txns {
-		if !slices.ContainsFunc(s.txn(key).offsets, isDue) {
+		if !slices.ContainsFunc(t.Get(key).offsets, isDue) {
 			continue
 		}
-		row := s.txns.Edit(key)
+		row := t.rows.Edit(key)
 		row.offsets = slices.Clone(row.offsets)
 		for i, offset := range row.offsets {
 			row.offsets[i].isVoid = offset.isVoid || matches(offset)
@@ -102,26 +103,26 @@ func voidOffsets(s *State, txns []string, matches func(txnOffset) bool) {
 }
 
 // overtakeStaged is for a change that takes effect at once.
-func overtakeStaged(s *State, change *wire.ChangeGroup) {
-	txns := s.txnIndex.byGroup[change.Name]
-	if len(txns) == 0 || !needsOffsets(change) {
+func (t *Table) overtakeStaged(change *wire.ChangeGroup) {
+	txns := t.index.byGroup[change.Name]
+	if len(txns) == 0 || !groups.NeedsOffsets(change) {
 		return
 	}
-	changed := latestInOrder(change.CommittedOffsets)
-	voidOffsets(s, txns, func(staged txnOffset) bool {
+	changed := groups.LatestInOrder(change.CommittedOffsets)
+	t.voidOffsets(txns, func(staged txnOffset) bool {
 		_, isChanged := slices.BinarySearchFunc(changed, staged.CommittedOffset, wire.CommittedOffset.Compare)
 		return staged.step != 0 && staged.group == change.Name && (isChanged || change.Delete)
 	})
 }
 
-func commitOffsets(s *State, row *txn, owner string) {
+func (t *Table) commitOffsets(row *Row, owner string) {
 	for _, group := range row.groups() {
 		offsets := row.committedOffsetsOf(group)
 		if len(offsets) == 0 {
 			continue
 		}
-		editGroup(s, &wire.ChangeGroup{Name: group, Owner: owner, Group: wire.Group{CommittedOffsets: offsets}})
-		voidOffsets(s, s.txnIndex.byGroup[group], func(staged txnOffset) bool {
+		t.groups.Change(&wire.ChangeGroup{Name: group, Owner: owner, Group: wire.Group{CommittedOffsets: offsets}})
+		t.voidOffsets(t.index.byGroup[group], func(staged txnOffset) bool {
 			at, found := slices.BinarySearchFunc(row.offsets, staged, txnOffset.compare)
 			return found && !row.offsets[at].isVoid && staged.step != 0 && staged.step < row.offsets[at].step
 		})

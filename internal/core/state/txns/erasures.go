@@ -1,51 +1,51 @@
-package state
+package txns
 
 import (
 	"bytes"
 	"cmp"
 	"slices"
 
+	"tideline/internal/core/state/parts"
 	"tideline/internal/core/wire"
 )
 
 // searchedBytes is about how many bytes of records one step of a search expands, since it runs in the leader's turn.
 const searchedBytes = 256 << 10
 
-// stagedSearch finds the open transactions that hold records which an erasure is to take. It aborts no other, since an abort costs
+// Search finds the open transactions that hold records which an erasure is to take. It aborts no other, since an abort costs
 // the producer all of its transaction. See journal/decisions/removal/an-erasure-takes-only-what-was-asked.md.
-type stagedSearch struct {
-	plan    TxnPlan
+type Search struct {
+	plan    *Plan
 	request *wire.TopicRequest
 	writers []string // With records for the request's streams, oldest first.
 }
 
-// newStagedSearch leaves out the transactions whose commit has been decided. They are appends that are under way.
-func newStagedSearch(p *Planner, request *wire.TopicRequest) stagedSearch {
-	plan := p.Txns()
-	writers := slices.DeleteFunc(plan.writersOf(topicOf(request.Name)), func(key string) bool {
-		row := plan.txn(key)
-		return row.Publishing || request.Partitions == 1 && !row.writes(request.Name)
+// Search leaves out the transactions whose commit has been decided. They are appends that are under way.
+func (p *Plan) Search(request *wire.TopicRequest) Search {
+	writers := slices.DeleteFunc(p.writersOf(topicOf(request.Name)), func(key string) bool {
+		row := p.Row(key)
+		return row.Publishing || request.Partitions == 1 && !row.Writes(request.Name)
 	})
-	slices.SortFunc(writers, func(a, b string) int { return cmp.Compare(plan.txn(a).Number, plan.txn(b).Number) })
-	return stagedSearch{plan, request, writers}
+	slices.SortFunc(writers, func(a, b string) int { return cmp.Compare(p.Row(a).Number, p.Row(b).Number) })
+	return Search{p, request, writers}
 }
 
-// newest is the number of the last writer's transaction, or 0.
-func (s stagedSearch) newest() uint64 {
+// Newest is the number of the last writer's transaction, or 0.
+func (s Search) Newest() uint64 {
 	if len(s.writers) == 0 {
 		return 0
 	}
-	return s.plan.txn(s.writers[len(s.writers)-1]).Number
+	return s.plan.Row(s.writers[len(s.writers)-1]).Number
 }
 
-// step answers a request that has a wire.StagedSearch.
-func (s stagedSearch) step(hasRoom bool) Decision {
+// Step answers a request that has a wire.StagedSearch.
+func (s Search) Step(hasRoom bool) parts.Decision {
 	asked, bytesLeft := s.request.Staged, searchedBytes
-	if asked.Seen != nil && asked.Seen.Compare(s.plan.state.LogID) > 0 {
+	if asked.Seen != nil && asked.Seen.Compare(s.plan.log.Applied()) > 0 {
 		return refuseUndated()
 	}
 	for _, key := range s.writers {
-		row := s.plan.txn(key)
+		row := s.plan.Row(key)
 		if row.Number < asked.Txn || row.Number > asked.Newest {
 			continue
 		}
@@ -55,7 +55,7 @@ func (s stagedSearch) step(hasRoom bool) Decision {
 			case row.Number == asked.Txn && uint64(i) < asked.Batches:
 			case s.isKnownToBeLater(staged):
 			case bytesLeft <= 0:
-				return Decision{Result: wire.Result{Index: wire.Index(row.Number), Offset: wire.Offset(i)}}
+				return parts.Decision{Result: wire.Result{Index: wire.Index(row.Number), Offset: wire.Offset(i)}}
 			case asked.Key == nil || hasKey(staged.Batch, asked.Key):
 				if s.mayBeLater(staged) {
 					return refuseUndated()
@@ -66,20 +66,20 @@ func (s stagedSearch) step(hasRoom bool) Decision {
 			}
 		}
 	}
-	return Decision{}
+	return parts.Decision{}
 }
 
 // batchesOf gives each stream's batches, oldest first. It leaves out those that are only planned if the caller has named a frame.
-func (s stagedSearch) batchesOf(key string, row *txn) (batches []*stagedBatch) {
+func (s Search) batchesOf(key string, row *Row) (batches []*stagedBatch) {
 	if seen := s.request.Staged.Seen; seen != nil && *seen != (wire.LogID{}) {
-		applied := s.plan.state.txn(key)
+		applied := s.plan.table.Get(key)
 		if applied.Number != row.Number {
 			return nil
 		}
 		row = &applied
 	}
-	for _, stream := range row.streams {
-		if stream.name == s.request.Name || s.request.Partitions != 1 && stream.writesTopic(topicOf(s.request.Name)) {
+	for _, stream := range row.Streams {
+		if stream.Name == s.request.Name || s.request.Partitions != 1 && stream.writesTopic(topicOf(s.request.Name)) {
 			first := len(batches)
 			for staged := stream.newest; staged != nil; staged = staged.older {
 				batches = append(batches, staged)
@@ -91,27 +91,27 @@ func (s stagedSearch) batchesOf(key string, row *txn) (batches []*stagedBatch) {
 }
 
 // isKnownToBeLater reports whether a batch was staged after the frame that the caller has named.
-func (s stagedSearch) isKnownToBeLater(staged *stagedBatch) bool {
+func (s Search) isKnownToBeLater(staged *stagedBatch) bool {
 	seen := s.request.Staged.Seen
 	return seen != nil && *seen != (wire.LogID{}) && staged.frame.Compare(*seen) > 0
 }
 
 // mayBeLater is true of every batch if the caller has named no frame, and of those in a snapshot that is newer than its frame.
-func (s stagedSearch) mayBeLater(staged *stagedBatch) bool {
+func (s Search) mayBeLater(staged *stagedBatch) bool {
 	seen := s.request.Staged.Seen
 	if seen == nil {
 		return false
 	}
-	return *seen == (wire.LogID{}) || staged.frame == (wire.LogID{}) && s.plan.state.precedents.horizon.Compare(*seen) > 0
+	return *seen == (wire.LogID{}) || staged.frame == (wire.LogID{}) && s.plan.log.DatedFrom().Compare(*seen) > 0
 }
 
-func refuseUndated() Decision {
-	return Decision{Result: wire.Refusal(wire.Overtaken, "an open transaction has records to erase, which may be newer than this request")}
+func refuseUndated() parts.Decision {
+	return parts.Decision{Result: wire.Refusal(wire.Overtaken, "an open transaction has records to erase, which may be newer than this request")}
 }
 
-func (s stagedSearch) abort(key string, number uint64, hasRoom bool) Decision {
+func (s Search) abort(key string, number uint64, hasRoom bool) parts.Decision {
 	name, owner := wire.SplitOwner(key)
-	decision := s.plan.changeTxn(&wire.ChangeTxn{Action: wire.FailTxn, Name: name, Owner: owner}, hasRoom)
+	decision := s.plan.change(&wire.ChangeTxn{Action: wire.FailTxn, Name: name, Owner: owner}, hasRoom)
 	if decision.Command != nil {
 		decision.Result = wire.Result{Stream: name, Index: wire.Index(number + 1)}
 	}

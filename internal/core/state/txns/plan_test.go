@@ -1,4 +1,4 @@
-package state
+package txns
 
 import (
 	"testing"
@@ -8,7 +8,7 @@ import (
 )
 
 func TestAFencedProducersAbortAfterItsCommitIsToldThatItIsFenced(t *testing.T) {
-	var row txn
+	var row Row
 	row.apply(&wire.ChangeTxn{Action: wire.InitTxn}, txnStep{number: 1, clock: new(logclock.Clock)})
 	abort := &wire.TxnRequest{Action: wire.AbortTxn, TxnRef: wire.TxnRef{Name: "t", Producer: row.Producer, OwnEpoch: true}}
 	row.apply(&wire.ChangeTxn{Action: wire.CommitTxn, NewEpoch: true}, txnStep{number: 2, clock: new(logclock.Clock)})

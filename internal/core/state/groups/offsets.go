@@ -1,4 +1,4 @@
-package state
+package groups
 
 import (
 	"slices"
@@ -8,19 +8,19 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// committedOffsetSet is a group's committed offsets, in order. They are kept in chunks, so that a commit copies only the chunks
+// OffsetSet is a group's committed offsets, in order. They are kept in chunks, so that a commit copies only the chunks
 // that it touches, and the short list of them. Nothing is changed in place, so a copy of the set is a snapshot.
-type committedOffsetSet [][]wire.CommittedOffset
+type OffsetSet [][]wire.CommittedOffset
 
 // Every chunk but the last has at least half of this many committed offsets, and none has twice as many.
-const chunkCommittedOffsets = 64
+const chunkOffsets = 64
 
 // chunkOf is the chunk in which a partition's committed offset is, or would be put. The set must not be empty.
-func (s committedOffsetSet) chunkOf(partition wire.CommittedOffset) int {
+func (s OffsetSet) chunkOf(partition wire.CommittedOffset) int {
 	return sort.Search(len(s)-1, func(i int) bool { return s[i+1][0].Compare(partition) > 0 })
 }
 
-func (s committedOffsetSet) find(partition wire.CommittedOffset) (_ wire.CommittedOffset, found bool) {
+func (s OffsetSet) Find(partition wire.CommittedOffset) (_ wire.CommittedOffset, found bool) {
 	if len(s) > 0 {
 		chunk := s[s.chunkOf(partition)]
 		if at, found := slices.BinarySearchFunc(chunk, partition, wire.CommittedOffset.Compare); found {
@@ -31,7 +31,7 @@ func (s committedOffsetSet) find(partition wire.CommittedOffset) (_ wire.Committ
 }
 
 // in lists those of one topic.
-func (s committedOffsetSet) in(topic string) (found []wire.CommittedOffset) {
+func (s OffsetSet) in(topic string) (found []wire.CommittedOffset) {
 	if len(s) == 0 {
 		return nil
 	}
@@ -48,22 +48,22 @@ func (s committedOffsetSet) in(topic string) (found []wire.CommittedOffset) {
 }
 
 // growth is what the changes would add to the set's charge. They must be in order, with one for each partition.
-func (s committedOffsetSet) growth(changes []wire.CommittedOffset) (growth quota.Usage) {
+func (s OffsetSet) growth(changes []wire.CommittedOffset) (growth quota.Usage) {
 	for _, change := range changes {
 		growth.Add(committedOffsetCharge(change))
-		if old, found := s.find(change); found {
+		if old, found := s.Find(change); found {
 			growth = growth.Minus(committedOffsetCharge(old))
 		}
 	}
 	return growth
 }
 
-// with is the set after the changes, which must be in order, with one for each partition.
-func (s committedOffsetSet) with(changes []wire.CommittedOffset) committedOffsetSet {
+// With is the set after the changes, which must be in order, with one for each partition.
+func (s OffsetSet) With(changes []wire.CommittedOffset) OffsetSet {
 	if len(s) == 0 {
 		return appendChunks(nil, mergeCommittedOffsets(nil, changes))
 	}
-	changed := make(committedOffsetSet, 0, len(s)+1)
+	changed := make(OffsetSet, 0, len(s)+1)
 	next := 0 // The first chunk of s that has not been dealt with.
 	for len(changes) > 0 {
 		touched := s.chunkOf(changes[0])
@@ -72,7 +72,7 @@ func (s committedOffsetSet) with(changes []wire.CommittedOffset) committedOffset
 
 		// A chunk that has become small takes in those after it.
 		var merged []wire.CommittedOffset
-		for next < len(s) && len(merged) < chunkCommittedOffsets/2 {
+		for next < len(s) && len(merged) < chunkOffsets/2 {
 			count := sort.Search(len(changes), func(i int) bool { return s.chunkOf(changes[i]) > next })
 			merged = append(merged, mergeCommittedOffsets(s[next], changes[:count])...)
 			changes = changes[count:]
@@ -84,10 +84,10 @@ func (s committedOffsetSet) with(changes []wire.CommittedOffset) committedOffset
 }
 
 // appendChunks gives each chunk memory of its own, so that none keeps alive the committed offsets of another that has been replaced.
-func appendChunks(s committedOffsetSet, committedOffsets []wire.CommittedOffset) committedOffsetSet {
-	for len(committedOffsets) >= 2*chunkCommittedOffsets {
-		s = append(s, slices.Clone(committedOffsets[:chunkCommittedOffsets]))
-		committedOffsets = committedOffsets[chunkCommittedOffsets:]
+func appendChunks(s OffsetSet, committedOffsets []wire.CommittedOffset) OffsetSet {
+	for len(committedOffsets) >= 2*chunkOffsets {
+		s = append(s, slices.Clone(committedOffsets[:chunkOffsets]))
+		committedOffsets = committedOffsets[chunkOffsets:]
 	}
 	if len(committedOffsets) > 0 {
 		s = append(s, slices.Clone(committedOffsets))
@@ -111,8 +111,8 @@ func mergeCommittedOffsets(old, changes []wire.CommittedOffset) []wire.Committed
 	return append(merged, old...)
 }
 
-// latestInOrder sorts a commit's committed offsets, and keeps only the last that it gives for each partition.
-func latestInOrder(committedOffsets []wire.CommittedOffset) []wire.CommittedOffset {
+// LatestInOrder sorts a commit's committed offsets, and keeps only the last that it gives for each partition.
+func LatestInOrder(committedOffsets []wire.CommittedOffset) []wire.CommittedOffset {
 	places := make([]int, len(committedOffsets))
 	for i := range places {
 		places[i] = i
@@ -130,4 +130,14 @@ func latestInOrder(committedOffsets []wire.CommittedOffset) []wire.CommittedOffs
 	return slices.CompactFunc(sorted, func(a, b wire.CommittedOffset) bool { return a.Compare(b) == 0 })
 }
 
-func (s committedOffsetSet) all() []wire.CommittedOffset { return slices.Concat(s...) }
+func (s OffsetSet) All() []wire.CommittedOffset { return slices.Concat(s...) }
+
+// committedOffsetCharge is nothing for a committed offset that only removes another.
+func committedOffsetCharge(committedOffset wire.CommittedOffset) quota.Usage {
+	if committedOffset.IsEmpty() {
+		return quota.Usage{}
+	}
+	charge := quota.GroupData(quota.OffsetRowBytes + len(committedOffset.Topic) + len(committedOffset.Note))
+	charge[quota.OffsetCount] = 1
+	return charge
+}

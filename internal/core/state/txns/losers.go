@@ -1,4 +1,4 @@
-package state
+package txns
 
 import (
 	"slices"
@@ -7,7 +7,7 @@ import (
 )
 
 // mayLoseTo lists the open transactions that a roster could abort, in no order.
-func (x *txnIndex) mayLoseTo(roster *wire.ChangeGroup) []string {
+func (x *index) mayLoseTo(roster *wire.ChangeGroup) []string {
 	var from, until int
 	if len(roster.Txn.FormerWorkers) > 0 {
 		from, _ = slices.BinarySearch(x.open, roster.Name+"-")
@@ -17,7 +17,7 @@ func (x *txnIndex) mayLoseTo(roster *wire.ChangeGroup) []string {
 }
 
 // losersTo picks, from some transactions, those that a roster aborts. They are in order.
-func losersTo(roster *wire.ChangeGroup, keys []string, rowOf func(key string) txn) []string {
+func losersTo(roster *wire.ChangeGroup, keys []string, rowOf func(key string) Row) []string {
 	slices.Sort(keys)
 	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool {
 		row := rowOf(key)

@@ -1,4 +1,4 @@
-package state
+package txns
 
 import (
 	"cmp"
@@ -9,16 +9,11 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// Kafka's transactions are staged. A batch is logged when it arrives, but only into its transaction's row, and takes no index.
-// The commit is one ordinary append of all those batches, whose rider also moves the committed offsets. So no reader meets an aborted
-// record or waits for an open transaction, and transactions have one order. journal/decisions/kafka/transactions.md has the reasons.
-// A large one is published by several appends (txn_pieces.go).
-
-// txn is the row of a transactional ID. Nothing that it points to is changed in place, so a copy of it is a snapshot, and the
+// Row is the row of a transactional ID. Nothing that it points to is changed in place, so a copy of it is a snapshot, and the
 // planner and the state can each take steps from the same one.
-type txn struct {
+type Row struct {
 	wire.TxnHead
-	streams []*txnStream   // In order: those of the open transaction.
+	Streams []*txnStream   // In order: those of the open transaction.
 	resting restingStreams // The others that the producer has used in this epoch.
 	offsets []txnOffset    // In order.
 	weight  int            // Of the staged batches.
@@ -30,19 +25,19 @@ type txn struct {
 	lateness
 	// firstLost is the earliest producer whose transaction the latest rescue aborted or may have lost.
 	firstLost wire.TxnProducer
-	outcomes  outcomes
+	Outcomes  outcomes
 
 	// While it is Publishing, these are its batches that remain, and whether its end replaces the producer.
-	unpublished []wire.StreamBatch
+	Unpublished []wire.StreamBatch
 	endsEpoch   bool
 
-	usedAt  int64 // The log's age when the open transaction began, or else at the last step.
-	account quota.AccountID
+	UsedAt  int64 // The log's age when the open transaction began, or else at the last step.
+	Account quota.AccountID
 }
 
 // txnStream is a producer's dealings with one partition.
 type txnStream struct {
-	name     string
+	Name     string
 	next     uint32 // The sequence number that its next batch must have.
 	isAdded  bool   // To the open transaction. Otherwise it is resting.
 	newest   *stagedBatch
@@ -58,29 +53,29 @@ type stagedBatch struct {
 }
 
 const (
-	txnRowBytes, txnStreamBytes, stagedRowBytes = 96, 32, 48
+	RowBytes, txnStreamBytes, stagedRowBytes = 96, 32, 48
 	// firstTxnProducer keeps these IDs apart from those of idempotent producers.
 	firstTxnProducer = 1 << 40
 )
 
-func (t *txn) exists() bool { return t.Producer.ID != 0 }
+func (t *Row) Exists() bool { return t.Producer.ID != 0 }
 
-func (t *txn) charge(key string) quota.Usage {
-	if !t.exists() {
+func (t *Row) Charge(key string) quota.Usage {
+	if !t.Exists() {
 		return quota.Usage{}
 	}
-	idle := txnRowBytes + int64(len(key))
+	idle := RowBytes + int64(len(key))
 	return quota.Usage{quota.StateBytes: idle + t.bytes + t.resting.bytes, quota.ExpirableBytes: idle}
 }
 
-func (t *txn) find(stream string) (at int, found bool) {
-	return slices.BinarySearchFunc(t.streams, stream, func(s *txnStream, name string) int { return cmp.Compare(s.name, name) })
+func (t *Row) find(stream string) (at int, found bool) {
+	return slices.BinarySearchFunc(t.Streams, stream, func(s *txnStream, name string) int { return cmp.Compare(s.Name, name) })
 }
 
 // stream has only its name if the producer has not used it in this epoch.
-func (t *txn) stream(name string) txnStream {
+func (t *Row) stream(name string) txnStream {
 	if at, found := t.find(name); found {
-		return *t.streams[at]
+		return *t.Streams[at]
 	}
 	return t.resting.stream(name)
 }
@@ -92,10 +87,10 @@ type txnStep struct {
 }
 
 // apply takes a step that the planner has allowed.
-func (t *txn) apply(change *wire.ChangeTxn, step txnStep) {
+func (t *Row) apply(change *wire.ChangeTxn, step txnStep) {
 	switch change.Action {
 	case wire.InitTxnKeepingOutcomes:
-		t.outcomes.isKept = true
+		t.Outcomes.IsKept = true
 		fallthrough
 	case wire.InitTxn:
 		t.initialize(change, step)
@@ -117,7 +112,7 @@ func (t *txn) apply(change *wire.ChangeTxn, step txnStep) {
 		t.decide()
 		t.endsEpoch = change.NewEpoch
 	case wire.PublishTxn:
-		if t.publish(change.Published); len(t.unpublished) == 0 {
+		if t.publish(change.Published); len(t.Unpublished) == 0 {
 			t.end(wire.TxnCommitted, t.endsEpoch)
 		}
 	case wire.AbortTxn:
@@ -129,17 +124,17 @@ func (t *txn) apply(change *wire.ChangeTxn, step txnStep) {
 	case wire.FailTxn:
 		t.end(wire.TxnFailed, true)
 	case wire.ForgetTxn:
-		*t = txn{}
+		*t = Row{}
 		return
 	}
 	if t.Version = step.number; !t.IsOpen() {
-		t.usedAt = step.clock.Age
+		t.UsedAt = step.clock.Age
 	}
 }
 
-func (t *txn) initialize(change *wire.ChangeTxn, step txnStep) {
+func (t *Row) initialize(change *wire.ChangeTxn, step txnStep) {
 	t.Timeout, t.offsetsSteps = change.Timeout, wire.OffsetsSteps{Latest: step.number}
-	if !t.exists() {
+	if !t.Exists() {
 		// A row takes a step for each ID that it goes through, so this is above any that an expired one of this name had.
 		t.Producer = wire.TxnProducer{ID: firstTxnProducer + step.number}
 		return
@@ -152,38 +147,38 @@ func (t *txn) initialize(change *wire.ChangeTxn, step txnStep) {
 	}
 }
 
-func (t *txn) open(step txnStep) {
+func (t *Row) open(step txnStep) {
 	if t.Version = step.number; t.IsOpen() {
 		return
 	}
-	t.Number, t.BegunAt, t.usedAt = step.number, step.clock.Date, step.clock.Age
+	t.Number, t.BegunAt, t.UsedAt = step.number, step.clock.Date, step.clock.Age
 	if t.EndedBy == t.Producer {
 		t.Outcome = wire.NoOutcome // It could be taken for this one's.
 	}
 }
 
 // add takes names in order, without repeats.
-func (t *txn) add(names []string) {
-	streams, rest := make([]*txnStream, 0, len(t.streams)+len(names)), txn{streams: t.streams, resting: t.resting}
+func (t *Row) add(names []string) {
+	streams, rest := make([]*txnStream, 0, len(t.Streams)+len(names)), Row{Streams: t.Streams, resting: t.resting}
 	for _, name := range names {
 		added := rest.stream(name)
 		at, found := rest.find(name)
 		added.isAdded = true
-		streams = append(append(streams, rest.streams[:at]...), &added)
-		if rest.streams = rest.streams[at:]; found {
-			rest.streams = rest.streams[1:]
+		streams = append(append(streams, rest.Streams[:at]...), &added)
+		if rest.Streams = rest.Streams[at:]; found {
+			rest.Streams = rest.Streams[1:]
 		} else {
 			t.bytes += txnStreamBytes + int64(len(name))
 		}
 	}
-	t.streams, t.resting = append(streams, rest.streams...), t.resting.without(names)
+	t.Streams, t.resting = append(streams, rest.Streams...), t.resting.without(names)
 }
 
-func (t *txn) stage(name string, staged wire.StagedBatch, keyless bool) {
+func (t *Row) stage(name string, staged wire.StagedBatch, keyless bool) {
 	t.add([]string{name})
 	at, _ := t.find(name)
-	stream, count := t.streams[at], staged.Batch.Count() // add has just made it, so nothing else has it yet.
-	stream.next = (stream.next + uint32(count)) & sequenceMask
+	stream, count := t.Streams[at], staged.Batch.Count() // add has just made it, so nothing else has it yet.
+	stream.next = (stream.next + uint32(count)) & wire.SequenceMask
 	stream.newest, stream.records = &stagedBatch{StagedBatch: staged, older: stream.newest}, stream.records+wire.Offset(count)
 	stream.keyless, stream.stagedIn = stream.keyless || keyless, t.spell()
 	t.weight += int(staged.Weight)
@@ -192,21 +187,21 @@ func (t *txn) stage(name string, staged wire.StagedBatch, keyless bool) {
 }
 
 // end keeps the sequence numbers unless the epoch changes, so that a late copy of a batch cannot join the next transaction.
-func (t *txn) end(outcome wire.TxnOutcome, newEpoch bool) {
+func (t *Row) end(outcome wire.TxnOutcome, newEpoch bool) {
 	t.Outcome, t.EndedBy, t.Number, t.BegunAt = outcome, t.Producer, 0, 0
 	t.offsets, t.weight, t.staged, t.bytes, t.lostRecords = nil, 0, 0, 0, false
-	t.Publishing, t.unpublished, t.endsEpoch, t.isGuarded = false, nil, false, false
+	t.Publishing, t.Unpublished, t.endsEpoch, t.isGuarded = false, nil, false, false
 	if newEpoch {
 		t.raiseEpoch()
 		return
 	}
-	t.streams, t.resting = nil, t.resting.with(t.streams)
+	t.Streams, t.resting = nil, t.resting.with(t.Streams)
 }
 
-func (t *txn) raiseEpoch() {
-	t.outcomes.add(t.EndedBy == t.Producer && t.Outcome == wire.TxnCommitted)
+func (t *Row) raiseEpoch() {
+	t.Outcomes.add(t.EndedBy == t.Producer && t.Outcome == wire.TxnCommitted)
 	t.Previous, t.Producer = t.Producer, t.Producer.Next()
-	t.streams, t.resting, t.bytes, t.Abandoned = nil, restingStreams{}, 0, 0
+	t.Streams, t.resting, t.bytes, t.Abandoned = nil, restingStreams{}, 0, 0
 }
 
 // batches lists the staged ones, oldest first.
@@ -218,22 +213,22 @@ func (s *txnStream) batches() (batches []wire.StagedBatch) {
 	return batches
 }
 
-// Fields is also the form on the shelf, where rows have no version. So a new field goes last: see unpackTxn.
-func (t *txn) Fields(c *wire.Codec) {
+// Fields is also the form on the shelf, where rows have no version. So a new field goes last: see Unpack.
+func (t *Row) Fields(c *wire.Codec) {
 	if c.Decoding() {
-		*t = txn{}
+		*t = Row{}
 	}
 	t.TxnHead.Fields(c)
 	t.codeStreams(c)
 	wire.List(c, &t.offsets)
-	wire.Each(c, &t.unpublished, func(c *wire.Codec, part *wire.StreamBatch) {
+	wire.Each(c, &t.Unpublished, func(c *wire.Codec, part *wire.StreamBatch) {
 		c.Text(&part.Stream)
 		if c.Bytes((*[]byte)(&part.Batch)); c.Decoding() {
 			part.Batch = slices.Clone(part.Batch)
 		}
 		c.Require(len(part.Batch) >= wire.BatchHeaderBytes)
 	})
-	c.Require(t.Publishing == (len(t.unpublished) > 0))
+	c.Require(t.Publishing == (len(t.Unpublished) > 0))
 	c.Bool(&t.endsEpoch)
 	wire.Int(c, &t.staged)
 	wire.Int(c, &t.weight)
@@ -241,21 +236,21 @@ func (t *txn) Fields(c *wire.Codec) {
 	if wire.Int(c, &allBytes); c.Decoding() {
 		t.bytes = allBytes - t.resting.bytes
 	}
-	wire.Int(c, &t.usedAt)
-	if wire.Uint(c, &t.account); c.Since(6) {
+	wire.Int(c, &t.UsedAt)
+	if wire.Uint(c, &t.Account); c.Since(6) {
 		c.Bool(&t.lostRecords)
 		t.firstLost.Fields(c)
 	}
 	if c.Since(7) {
-		t.outcomes.Fields(c)
+		t.Outcomes.Fields(c)
 		c.Bool(&t.isGuarded)
 	}
 }
 
 // codeStreams has the open transaction's and the resting ones in one list, in order.
-func (t *txn) codeStreams(c *wire.Codec) {
-	all := slices.Concat(t.streams, t.resting.all())
-	slices.SortFunc(all, func(a, b *txnStream) int { return cmp.Compare(a.name, b.name) })
+func (t *Row) codeStreams(c *wire.Codec) {
+	all := slices.Concat(t.Streams, t.resting.all())
+	slices.SortFunc(all, func(a, b *txnStream) int { return cmp.Compare(a.Name, b.Name) })
 	wire.Each(c, &all, func(c *wire.Codec, slot **txnStream) {
 		if c.Decoding() {
 			*slot = new(txnStream)
@@ -268,7 +263,7 @@ func (t *txn) codeStreams(c *wire.Codec) {
 	var resting []*txnStream
 	for _, stream := range all {
 		if stream.isAdded {
-			t.streams = append(t.streams, stream)
+			t.Streams = append(t.Streams, stream)
 		} else {
 			resting = append(resting, stream)
 		}
@@ -277,7 +272,7 @@ func (t *txn) codeStreams(c *wire.Codec) {
 }
 
 func (s *txnStream) Fields(c *wire.Codec) {
-	c.Text(&s.name)
+	c.Text(&s.Name)
 	wire.Uint(c, &s.next)
 	c.Bool(&s.isAdded)
 	if wire.Uint(c, &s.records); c.Since(6) {

@@ -1,4 +1,4 @@
-package state
+package groups
 
 import (
 	"testing"
@@ -7,9 +7,9 @@ import (
 )
 
 func TestOnlyAShardsLatestClaimantChangesItAndOnlyInOrder(t *testing.T) {
-	plan := ShardPlan{term: 3}
+	plan := shards{term: 3, applied: new(wire.Coordinators)}
 	claim := func(group string) uint64 {
-		return uint64(plan.Decide(&wire.ShardsRequest{Term: 3, Claim: wire.ShardOfGroup(group).Alone()}, false).Result.Index)
+		return uint64(plan.decide(&wire.ShardsRequest{Term: 3, Claim: wire.ShardOfGroup(group).Alone()}, false).Result.Index)
 	}
 	former, other, latest := claim("g"), claim("h"), claim("g")
 	for _, step := range []struct {
@@ -36,13 +36,13 @@ func TestOnlyAShardsLatestClaimantChangesItAndOnlyInOrder(t *testing.T) {
 }
 
 func TestADoorsWishForDealsReplacesNoDeal(t *testing.T) {
-	wished, dealt := ShardPlan{term: 3}, ShardPlan{term: 3}
-	if wished.Decide(new(wire.ShardsRequest), true).Command == nil {
+	wished, dealt := shards{term: 3, applied: new(wire.Coordinators)}, shards{term: 3, applied: new(wire.Coordinators)}
+	if wished.decide(new(wire.ShardsRequest), true).Command == nil {
 		t.Error("the first wish was not logged")
 	}
-	dealt.Decide(&wire.ShardsRequest{Term: 3, Deal: wire.DealShards{Nodes: []wire.NodeID{1}}}, true)
-	for _, plan := range []*ShardPlan{&wished, &dealt} {
-		if decision := plan.Decide(new(wire.ShardsRequest), true); decision.Command != nil || decision.Result.Code != wire.OK {
+	dealt.decide(&wire.ShardsRequest{Term: 3, Deal: wire.DealShards{Nodes: []wire.NodeID{1}}}, true)
+	for _, plan := range []*shards{&wished, &dealt} {
+		if decision := plan.decide(new(wire.ShardsRequest), true); decision.Command != nil || decision.Result.Code != wire.OK {
 			t.Errorf("a later wish gave %+v", decision)
 		}
 	}
