@@ -53,8 +53,6 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 	switch request := write.(type) {
 	case *wire.AppendRequest:
 		decision = r.writes.planner.Append(request, hasRoom)
-	case *wire.ClientRequest:
-		decision = r.writes.planner.Client(request, hasRoom)
 	case *wire.TopicRequest:
 		decision = r.writes.planner.Topic(request, hasRoom)
 	case *wire.GroupRequest:

@@ -187,12 +187,12 @@ func (r *router) savedResult(waiting *retry) (result wire.Result, isKnown bool) 
 	switch request := waiting.request().(type) {
 	case *wire.AppendRequest:
 		if request.ToTopic {
-			return r.state.Holds(request)
+			return r.state.Producers.Holds(request)
 		}
-		return r.state.HoldsRetry(&request.Append)
+		return r.state.Clients.HoldsRetry(&request.Append)
 	case *wire.ClientRequest:
 		if waiting.lateID != "" {
-			return wire.Result{Client: waiting.lateID}, r.state.IsUnused(waiting.lateID)
+			return wire.Result{Client: waiting.lateID}, r.state.Clients.IsUnused(waiting.lateID)
 		}
 		if request.Action == wire.LastSequence {
 			result.Sequence, isKnown = r.state.LastSequence(request.Client)

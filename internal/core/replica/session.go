@@ -55,7 +55,7 @@ func (r *router) fillInSighting(s *session, request *wire.AppendRequest) {
 	r.owner.reclaim()
 	part := request.Batches[0]
 	mark, _ := part.Batch.Producer()
-	request.RetryHints.Sighted = r.state.EndOfRowBegunBy(mark.ID, request.Owner, part.Stream, s.logEnd)
+	request.RetryHints.Sighted = r.state.Producers.EndOfRowBegunBy(mark.ID, request.Owner, part.Stream, s.logEnd)
 }
 
 func (r *Replica) fromClient(connection Connection, message wire.Message) {
@@ -144,7 +144,7 @@ func (r *Replica) fromDoor(bundle *wire.UserBundle) {
 // aimReadBack points a read at the batch that it names. If there is none, it answers and reports false.
 func (r *Replica) aimReadBack(connection Connection, request *wire.ReadRequest) bool {
 	back := request.ReadBack
-	offsets, until := r.state.LatestBatches(back.Producer, r.sessions[connection].reader.User, back.Stream)
+	offsets, until := r.state.Producers.LatestBatches(back.Producer, r.sessions[connection].reader.User, back.Stream)
 	switch {
 	case r.node.Standing() != wire.Proven:
 		// The feed would say Unavailable, which the door takes for lost entries, and for which it fails the batch for good.

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"tideline/internal/core/base/assert"
+	"tideline/internal/core/state/clients"
+	"tideline/internal/core/state/producers"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
@@ -127,20 +129,20 @@ func (s *State) applyOrder(order *wire.Order, grew func(stream string)) {
 	for rest := order.Rows(); rest.Len() > 0; {
 		var rows wire.Rows
 		rows, rest = rest.Cut(table.PrefetchGroup)
-		var producers []table.Key
+		var senders []table.Key
 		laterNames := s.prefetchToApply(keys, rows, names)
 		if keys.hasProduces {
-			producers = s.prefetchProducers(rows, names)
+			senders = s.prefetchProducers(rows, names)
 		}
 		names = laterNames
 		for i := range rows.Len() {
 			row, client, stream := rows.At(i), keys.client(i), keys.streams.Keys[i]
 			if client.Name != "" {
-				c := keys.clients.Editable(&s.clients, int(keys.clientOf[i]))
+				c := keys.clients.Editable(&s.Clients.Rows, int(keys.clientOf[i]))
 				if c == nil {
-					c = s.editClient(client, order.Owner)
+					c = s.Clients.Edit(client, order.Owner)
 				}
-				s.rememberResult(c, row.Sequence(), row.Keep(), saved{a.next, row.Offset(), row.Digest()})
+				s.Clients.Remember(c, row.Sequence(), row.Keep(), clients.Saved{Index: a.next, Offset: row.Offset(), Digest: row.Digest()})
 			}
 			s.addToStream(stream, keys.streams.Editable(&s.streams, i), order.Owner, row.Offset(), &addition{
 				first: a.next, count: row.Count(), maxTime: row.MaxTime(), at: at, length: row.Length(), digest: row.BatchDigest(),
@@ -149,9 +151,9 @@ func (s *State) applyOrder(order *wire.Order, grew func(stream string)) {
 			a.advance(row.Count(), s.clock.SearchTime(row.MaxTime()))
 			at += wire.Position(row.Length())
 		}
-		for i := 0; producers != nil && i < rows.Len(); i++ { // These come last, since their memory takes longest to arrive.
+		for i := 0; senders != nil && i < rows.Len(); i++ { // These come last, since their memory takes longest to arrive.
 			if row := rows.At(i); row.HasProducer() {
-				s.rememberProducer(producers[i], order.Owner, producedRow(row, producers[i], row.Offset()))
+				s.Producers.Remember(senders[i], order.Owner, producers.BatchOfRow(row, senders[i], row.Offset()))
 			}
 		}
 	}
@@ -212,7 +214,7 @@ func (s *State) addBatches(frame wire.Frame, grew func(stream string)) {
 		return
 	}
 	s.prefetchBatches(s.arriving, bytesToChange)
-	producers := s.scratch.producers.Keys[:]
+	senders := s.scratch.producers.Keys[:]
 	for i := range s.arriving {
 		added := &s.arriving[i]
 		batch := added.Batch
@@ -221,8 +223,8 @@ func (s *State) addBatches(frame wire.Frame, grew func(stream string)) {
 			at: frame.Address() + wire.Position(added.At), length: len(batch), digest: batch.Digest(),
 		})
 		if _, marked := batch.Producer(); marked {
-			s.rememberProducer(producers[0], added.owner, producedBatch(batch, added.digest))
-			producers = producers[1:]
+			s.Producers.Remember(senders[0], added.owner, producers.BatchOf(batch, added.digest))
+			senders = senders[1:]
 		}
 		grew(added.Stream)
 	}

@@ -49,7 +49,7 @@ func (p *Planner) BundlePart(bundle *wire.AppendBundle, from, to int, hasRoom bo
 	orderFrom, keys := from, &p.state.scratch.rows
 	p.order.user = bundle.Owner()
 	var group wire.Rows // Those that have been prefetched,
-	var producers []table.Key
+	var senders []table.Key
 	at := 0 // and the next append's place among them.
 	for next = from; next < to; next++ {
 		if batches := bundle.Batches(next); batches == 0 || p.limits.WideBatches > 0 && batches > p.limits.WideBatches {
@@ -57,13 +57,13 @@ func (p *Planner) BundlePart(bundle *wire.AppendBundle, from, to int, hasRoom bo
 		}
 		count := bundle.RowsBetween(next, next+1)
 		if at+count > group.Len() {
-			group, producers = p.prefetchToDecide(keys, bundle, next, to)
+			group, senders = p.prefetchToDecide(keys, bundle, next, to)
 			at = 0
 		}
 		rows, saved := group[at*wire.RowBytes:][:count*wire.RowBytes], false
 		mayBeUsual := hasRoom && (plan.Sieve == nil || !plan.Sieve.IsBehind(next))
 		if first := rows.At(0); mayBeUsual && first.IsProduce() {
-			saved = p.saveUsualProduce(first, bundle.Owner(), producers, keys, at, plan)
+			saved = p.saveUsualProduce(first, bundle.Owner(), senders, keys, at, plan)
 		} else if mayBeUsual && first.IsPlain() {
 			saved = p.saveUsual(rows, keys, at, plan)
 		}
@@ -101,12 +101,12 @@ func (p *Planner) saveUsual(rows wire.Rows, keys *rowKeys, at int, plan *Plan) (
 	if row := rows.At(0); client.Name != "" {
 		c := keys.clients.Cached(int(keys.clientOf[at]))
 		if c == nil {
-			c = p.state.clients.FindKey(client)
+			c = p.state.Clients.Rows.FindKey(client)
 		}
-		if c == nil || c.Value.retired || len(p.retiring) > 0 && p.retiring[client.Name] || p.isMovingClient(client.Name) {
+		if c == nil || c.Value.Retired || p.clients.IsRetiring(client.Name) || p.isMovingClient(client.Name) {
 			return false
 		}
-		if sequence = p.sequences.bySlot.at(c.Slot); row.Sequence() != max(*sequence, c.Value.last)+1 {
+		if sequence = p.clients.Sequences.BySlot.At(c.Slot); row.Sequence() != max(*sequence, c.Value.Last)+1 {
 			return false
 		}
 	}
@@ -119,7 +119,7 @@ func (p *Planner) saveUsual(rows wire.Rows, keys *rowKeys, at int, plan *Plan) (
 		var planned *wire.Offset
 		var head index.Head
 		if young := keys.streams.Cached(at + i); young != nil && !p.Cold().mayHaveEnded() {
-			planned, head = p.offsets.bySlot.at(young.Slot), young.Value.Head()
+			planned, head = p.offsets.BySlot.At(young.Slot), young.Value.Head()
 		} else {
 			planned, head = p.Cold().usualCell(stream)
 		}

@@ -232,7 +232,7 @@ func TestAFrameIsSettledWhileAWideAppendHasPlacedAStreamThatARefusedRowNamed(t *
 	for placement := l.planner.BeginPlacement(wide); len(placement.unplaced) != 1; {
 		placement.Continue(1)
 	}
-	if l.commit(); l.planner.nextOffset("s") != 2 || l.planner.offsets.newcomers.Len() != 0 {
-		t.Errorf("the stream is planned to %d, and %v are yet to arrive", l.planner.nextOffset("s"), l.planner.offsets.newcomers)
+	if l.commit(); l.planner.nextOffset("s") != 2 || l.planner.offsets.Newcomers.Len() != 0 {
+		t.Errorf("the stream is planned to %d, and %v are yet to arrive", l.planner.nextOffset("s"), l.planner.offsets.Newcomers)
 	}
 }

@@ -10,15 +10,15 @@ import (
 func TestAReplicaThatHasRestartedArchivesTheSameBytes(t *testing.T) {
 	running := New(wire.Membership{})
 	for _, id := range []string{"a", "b", "c"} {
-		running.clients.Edit(id).last = 1
+		running.Clients.Rows.Edit(id).Last = 1
 	}
-	running.clients.Remove("a")
+	running.Clients.Rows.Remove("a")
 	restarted, err := Decode(running.Freeze().Encode())
 	if err != nil {
 		t.Fatal(err)
 	}
-	running.clients.Edit("d").last = 2
-	restarted.clients.Edit("d").last = 2
+	running.Clients.Rows.Edit("d").Last = 2
+	restarted.Clients.Rows.Edit("d").Last = 2
 
 	if bytes.Equal(running.Freeze().Encode(), restarted.Freeze().Encode()) {
 		t.Fatal("the slots have not come to differ, so this tests nothing")
@@ -28,7 +28,7 @@ func TestAReplicaThatHasRestartedArchivesTheSameBytes(t *testing.T) {
 		t.Error("the two replicas would archive different bytes")
 	}
 	restored, err := Decode(archived)
-	if err != nil || restored.clients.Count() != 3 || restored.clients.Get("d").last != 2 {
+	if err != nil || restored.Clients.Rows.Count() != 3 || restored.Clients.Rows.Get("d").Last != 2 {
 		t.Errorf("the archived state does not have the rows (%v)", err)
 	}
 }

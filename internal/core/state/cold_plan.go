@@ -78,7 +78,7 @@ func (c ColdPlan) Sift(bundle *wire.AppendBundle, at int, hasRoom bool, unknown 
 			client = cmp.Or(client, id)
 			c.withTopic(name, check)
 		}
-		if rows, _ := bundle.Between(at, at+1); c.highestShelvedProducer > 0 && rows.At(0).HasProducer() {
+		if rows, _ := bundle.Between(at, at+1); c.producers.HighestShelved > 0 && rows.At(0).HasProducer() {
 			worst = max(worst, c.obstacleToProducer(bundle.Write(at).(*wire.AppendRequest), hasRoom, unknown))
 		}
 	case *wire.GroupRequest:
@@ -130,7 +130,7 @@ func (c ColdPlan) obstacleTo(name string, hasRoom bool) Obstacle {
 		// It has no row. A Placement must still know that once the first file has been adopted, or the topic deleted.
 		rows.fetched.add(k, nil)
 	}
-	mustArrive := hasRoom && c.offsets.newcomers.Get(k.Hash, name) == nil
+	mustArrive := hasRoom && c.offsets.Newcomers.Get(k.Hash, name) == nil
 	switch {
 	case isPinned:
 	case mustArrive && c.isCrowded():
@@ -224,10 +224,10 @@ func (c ColdPlan) rowToLoad(name string) encodedStream {
 	}
 	rows, k := c.state.Rows(), table.KeyOf(name)
 	value, _ := rows.fetched.get(k)
-	if value == nil || c.offsets.newcomers.Get(k.Hash, name) != nil || rows.inMemory(k) {
+	if value == nil || c.offsets.Newcomers.Get(k.Hash, name) != nil || rows.inMemory(k) {
 		return nil
 	}
-	c.offsets.newcomers.Put(k.Hash, name, 0)
+	c.offsets.Newcomers.Put(k.Hash, name, 0)
 	return value
 }
 
@@ -235,7 +235,7 @@ func (c ColdPlan) rowToLoad(name string) encodedStream {
 func (c ColdPlan) usualCell(stream table.Key) (planned *wire.Offset, head index.Head) {
 	slot, head, isYoung := c.state.streamHead(stream)
 	if isYoung {
-		planned = c.offsets.bySlot.at(slot)
+		planned = c.offsets.BySlot.At(slot)
 	} else if planned, head = c.cellBeyondYoung(stream); head.Offset == 0 {
 		return nil, head
 	}
@@ -249,7 +249,7 @@ func (c ColdPlan) usualCell(stream table.Key) (planned *wire.Offset, head index.
 
 // beginUsual charges the open order for a stream that is known to be new, and returns its cell. Otherwise it returns nil.
 func (c ColdPlan) beginUsual(stream table.Key) *wire.Offset {
-	rows, newcomers := c.state.Rows(), &c.offsets.newcomers
+	rows, newcomers := c.state.Rows(), &c.offsets.Newcomers
 	if value, isFetched := rows.fetched.get(stream); value != nil || !isFetched && len(rows.Cold.Runs) > 0 {
 		return nil
 	}
@@ -269,11 +269,11 @@ func (c ColdPlan) beginUsual(stream table.Key) *wire.Offset {
 func (c ColdPlan) cellBeyondYoung(stream table.Key) (planned *wire.Offset, head index.Head) {
 	var value encodedStream
 	if slot, inOlder, found := c.state.older.FindSlot(stream); found {
-		planned, value = c.offsets.byOlderSlot.at(slot), inOlder
+		planned, value = c.offsets.ByOlderSlot.At(slot), inOlder
 		if cached := c.state.Rows().cachedInOlder(stream); cached != nil {
 			return planned, cached.Head()
 		}
-	} else if planned = c.offsets.newcomers.Get(stream.Hash, stream.Name); planned != nil {
+	} else if planned = c.offsets.Newcomers.Get(stream.Hash, stream.Name); planned != nil {
 		value, _ = c.state.fetched.get(stream)
 	}
 	return planned, value.head()
@@ -300,8 +300,8 @@ func (c ColdPlan) IsTurning() bool { return c.isTurning }
 // beginGeneration is called when nothing is planned.
 func (c ColdPlan) beginGeneration() {
 	c.isTurning = false
-	if c.offsets.follow(&c.state.streams.OnAdd, c.state.Rows().headOf); c.state.older.Slots() > 0 {
-		c.offsets.older = &c.state.older
+	if c.offsets.Follow(&c.state.streams.OnAdd, c.state.Rows().headOf); c.state.older.Slots() > 0 {
+		c.offsets.Older = &c.state.older
 	}
 }
 
@@ -329,6 +329,6 @@ func (c ColdPlan) settle(command wire.Command) {
 	}
 }
 
-func (c ColdPlan) hasRow(stream spot[index.Head, wire.Offset]) bool {
-	return stream.exists || c.state.Rows().beyondYoung(stream.Key) != nil
+func (c ColdPlan) hasRow(stream table.Spot[index.Head, wire.Offset]) bool {
+	return stream.Exists || c.state.Rows().beyondYoung(stream.Key) != nil
 }

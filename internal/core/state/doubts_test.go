@@ -45,7 +45,7 @@ func TestAProducerThatStartsAgainLosesNothing(t *testing.T) {
 	for sequence := range 8 {
 		again := batchOf(0, sequence, "new", 100)
 		again.Check()
-		if _, held := l.state.Holds(again); held || l.decide(again).Code.Saved() {
+		if _, held := l.state.Producers.Holds(again); held || l.decide(again).Code.Saved() {
 			t.Errorf("another batch under number %d is called saved", sequence)
 		}
 	}
@@ -67,7 +67,7 @@ func TestTheSameContentsAtAnotherTimeAreARepeatOnlyFromAClientThatRedates(t *tes
 	l.expect(wire.Duplicate, persisting(batchOf(0, 0, "old 0", 0), keepsTimes))
 	again := persisting(batchOf(0, 0, "old 0", 100), keepsTimes)
 	l.expect(wire.Unchecked, again)
-	if _, held := l.state.Holds(again); held {
+	if _, held := l.state.Producers.Holds(again); held {
 		t.Error("a follower would call it saved")
 	}
 	l.expect(wire.OK, persisting(batchOf(1, 0, "old 0", 101), keepsTimes))
@@ -322,7 +322,7 @@ func TestAnExactCopyIsNoRetryOnceItsProducerHasHadTheAnswer(t *testing.T) {
 		l := producing(t, c.saved).succeeded()
 		again := persisting(batchOf(0, c.sequence, fmt.Sprint("old ", c.sequence), c.sequence), c.shown)
 		l.expect(c.want, again)
-		if _, held := l.state.Holds(again); held != c.want.Saved() {
+		if _, held := l.state.Producers.Holds(again); held != c.want.Saved() {
 			t.Errorf("%+v: a follower says that it is held: %v", c, held)
 		}
 	}

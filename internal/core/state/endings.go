@@ -54,8 +54,8 @@ func (c ColdPlan) lifeOf(k table.Key) life {
 	if l.expired = l.expired || c.expiring[k.Name]; !l.isVacant() && trim == nil {
 		return l
 	}
-	at := c.offsets.find(k.Name)
-	if at.planned > at.row.Offset {
+	at := c.offsets.Find(k.Name)
+	if at.Planned > at.Row.Offset {
 		l.deleted, l.expired = false, false
 	}
 	if trim != nil {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tideline/internal/core/state/logclock"
+	"tideline/internal/core/state/producers"
 	"tideline/internal/core/wire"
 )
 
@@ -50,16 +51,6 @@ func TestAForgottenProducerMayBackdateInANewEpoch(t *testing.T) {
 	l.expect(wire.OK, batchOf(1, 1, "dated long ago", 0))
 }
 
-func TestOnlyTheLatestExpiredRowsAreKept(t *testing.T) {
-	var kept expiredRows
-	for i := range 2*expiredRowsPerGeneration + 1 {
-		kept.add(fmt.Sprint(i), &producer{})
-	}
-	if count := len(kept.newer) + len(kept.older); count != expiredRowsPerGeneration+1 {
-		t.Errorf("%d are kept", count)
-	}
-}
-
 // sighted is a batch from a door that can be asked what its connection has seen.
 func sighted(end wire.Offset, request *wire.AppendRequest) *wire.AppendRequest {
 	request.RetryHints.MayStartAgain, request.RetryHints.Sighted = true, end
@@ -71,8 +62,8 @@ func TestALateCopyIsNotSavedByALeaderThatRestartedSinceItsProducerWasForgotten(t
 		"it has restarted": (*leader).succeeded,
 		"it has forgotten many more": func(l *leader) *leader {
 			l.commit()
-			for i := range 2 * expiredRowsPerGeneration {
-				l.state.expiredRows.add(producerKey(0, "", fmt.Sprint(i)), &producer{})
+			for i := range 2 * producers.ExpiredRowsPerGeneration {
+				l.state.Producers.Expired.Add(producers.Key(0, "", fmt.Sprint(i)), &producers.Row{})
 			}
 			return l
 		},
@@ -85,10 +76,10 @@ func TestALateCopyIsNotSavedByALeaderThatRestartedSinceItsProducerWasForgotten(t
 					t.Fatalf("the row ends at %d, and the door is told %d", opened, asked.Offset)
 				}
 			}
-			for i := 1; i <= producerWindow; i++ { // A full pipeline.
+			for i := 1; i <= wire.ProducerWindow; i++ { // A full pipeline.
 				l.expect(wire.OK, sighted(opened, fromFranz(i, fmt.Sprint("late event ", i), 1)))
 			}
-			l.expect(wire.OK, sighted(0, fromFranz(producerWindow+1, "dated after all that is forgotten", 100)))
+			l.expect(wire.OK, sighted(0, fromFranz(wire.ProducerWindow+1, "dated after all that is forgotten", 100)))
 		})
 	}
 }
@@ -126,21 +117,21 @@ func TestAnExpiredRowDoesNotStopAProducerThatKeepsItsEpoch(t *testing.T) {
 	l.forgetting()
 	l.expect(wire.OK, fromFranz(0, "new 0", 100))
 	l.commit()
-	l.state.clock.Age += vouchMinutes * 60_000
+	l.state.clock.Age += producers.VouchMinutes * 60_000
 	now := l.state.AgeInMinutes()
 	first := fromFranz(1, "backdated", 1)
 	l.expect(wire.Unchecked, first)
 
 	vouched := wire.RetryHints{PastDoubts: true, DoubtedAt: now, Doubted: first.Digest}
 	l.expect(wire.Unchecked, persisting(batchOf(0, 1, "backdated", 1), vouched))
-	l.expect(wire.Unchecked, persisting(batchOf(0, 1, "old 1", 1), wire.RetryHints{PastDoubts: true, DoubtedAt: now - vouchMinutes}))
+	l.expect(wire.Unchecked, persisting(batchOf(0, 1, "old 1", 1), wire.RetryHints{PastDoubts: true, DoubtedAt: now - producers.VouchMinutes}))
 	l.expect(wire.OK, persisting(batchOf(0, 1, "the sixth", 1), vouched))
 }
 
 // An expired row reaches back 2^30 numbers, and the second row's lie further than that behind the end of the first.
 func TestAVeryLongRowDoesNotHideTheExpiredRowOfAShortOne(t *testing.T) {
 	l := producing(t, 8)
-	l.state.producers.Edit(producerKey(1, "", wire.PartitionStream("t", 0))).next = 1<<30 + 100
+	l.state.Producers.Rows.Edit(producers.Key(1, "", wire.PartitionStream("t", 0))).Next = 1<<30 + 100
 	l.forgetting()
 	l.expect(wire.OK, fromFranz(0, "second 0", 100))
 	l.expect(wire.OK, fromFranz(1, "second 1", 101))
@@ -148,20 +139,4 @@ func TestAVeryLongRowDoesNotHideTheExpiredRowOfAShortOne(t *testing.T) {
 	l.expect(wire.OK, fromFranz(0, "third 0", 200))
 	l.expect(wire.Unchecked, fromFranz(1, "second 1", 101))
 	l.expect(wire.OK, fromFranz(1, "third 1", 201))
-}
-
-func TestARowWhoseBeginningIsDroppedIsNotTakenForOlder(t *testing.T) {
-	var kept beginnings
-	const rows = 3*expiredRowsPerGeneration + 1
-	for i := range wire.Position(rows) {
-		kept.add(fmt.Sprint(int64(i)), i)
-	}
-	for i := range wire.Position(rows) {
-		if by := kept.of(fmt.Sprint(int64(i))); by < i || by > i && i >= rows-expiredRowsPerGeneration {
-			t.Fatalf("the row that began at %d is said to have begun by %d", i, by)
-		}
-	}
-	if count := len(kept.newer) + len(kept.older); count != expiredRowsPerGeneration+1 {
-		t.Errorf("%d are kept", count)
-	}
 }

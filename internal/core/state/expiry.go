@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/state/clients"
+	"tideline/internal/core/state/producers"
 	"tideline/internal/core/state/quota"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
@@ -11,6 +13,9 @@ import (
 
 // maxStretches bounds the stretches of sweepRows that one sweep looks at.
 const maxStretches = 128
+
+// producersPerClient is how many rows of producers are kept for each issued client ID that may be.
+const producersPerClient = 4
 
 // Expiries plans the end of issued client IDs, and of what is known of Kafka producers, up to about maxBytes of commands.
 //
@@ -34,36 +39,35 @@ func (p *Planner) Expiries(maxBytes int) (commands []wire.Command) {
 		}
 		return shelf.bytesLeft > 0
 	}
-	if p.doubts.owesBound {
-		p.doubts.owesBound = false
-		plan(new(wire.BoundForgotten)) // It goes first, so that what this version forgets does not count as inherited.
+	if bound := p.producers.DueBound(); bound != nil {
+		plan(bound) // It goes first, so that what this version forgets does not count as inherited.
 	}
 	clientRule := p.expiryRule(quota.IssuedCount, p.limits.IssuedClients)
-	sweep(&p.state.clients, &p.clientCursor, clientRule, expirable[client]{
-		describe: func(c *table.Row[client]) (quota.AccountID, int64, bool) {
-			mustStay := wire.IsIdempotencyID(c.Name) && c.Value.usedAt >= clientRule.idleBefore && !shelf.hasShelfForID(c.Name, c.Value.account)
-			return c.Value.account, c.Value.usedAt, wire.IsIssued(c.Name) && !mustStay
+	sweep(&p.state.Clients.Rows, &p.clientCursor, clientRule, expirable[clients.Row]{
+		describe: func(c *table.Row[clients.Row]) (quota.AccountID, int64, bool) {
+			mustStay := wire.IsIdempotencyID(c.Name) && c.Value.UsedAt >= clientRule.idleBefore && !shelf.hasShelfForID(c.Name, c.Value.Account)
+			return c.Value.Account, c.Value.UsedAt, wire.IsIssued(c.Name) && !mustStay
 		},
 		inUse: shelf.isClientInUse,
 		expire: func(id string) bool {
-			if row := p.state.clients.Get(id); row.usedAt >= clientRule.idleBefore && shelf.hasShelfForID(id, row.account) {
+			if row := p.state.Clients.Rows.Get(id); row.UsedAt >= clientRule.idleBefore && shelf.hasShelfForID(id, row.Account) {
 				return shelve(shelf.addClient, id)
 			}
 			return plan(shelf.expireClient(id))
 		},
 	})
 	producerRule := p.expiryRule(quota.ProducerCount, producersPerClient*p.limits.IssuedClients)
-	sweep(&p.state.producers, &p.producerCursor, producerRule, expirable[producer]{
-		describe: func(sender *table.Row[producer]) (quota.AccountID, int64, bool) {
-			return sender.Value.account, sender.Value.usedAt, sender.Name != ""
+	sweep(&p.state.Producers.Rows, &p.producerCursor, producerRule, expirable[producers.Row]{
+		describe: func(sender *table.Row[producers.Row]) (quota.AccountID, int64, bool) {
+			return sender.Value.Account, sender.Value.UsedAt, sender.Name != ""
 		},
 		inUse: shelf.isProducerInUse,
 		expire: func(key string) bool {
-			var row producer
-			if p.state.readProducer(table.KeyOf(key), &row); shelf.hasShelfFor(row.account) {
+			var row producers.Row
+			if p.state.Producers.Read(table.KeyOf(key), &row); shelf.hasShelfFor(row.Account) {
 				return shelve(shelf.addProducer, key)
 			}
-			return plan(p.forgetProducer(key, &row))
+			return plan(p.producers.Forget(key, &row))
 		},
 	})
 	if len(shelf.command.Rows) > 0 {
@@ -75,7 +79,7 @@ func (p *Planner) Expiries(maxBytes int) (commands []wire.Command) {
 func (c ColdPlan) expireClient(id string) wire.Command {
 	c.board.Trace(notice.ClientExpired)
 	command := &wire.RetireClient{Client: id}
-	c.retire(command)
+	c.clients.Retire(command)
 	return command
 }
 

@@ -37,10 +37,10 @@ func TestExpiriesAreBoundedInBytes(t *testing.T) {
 	for ; l.date < 2*limits.ClientIdleMillis; l.date += logclock.LongestTick {
 		l.commit()
 	}
-	for round := 0; l.state.producers.Count() > 0; round++ {
+	for round := 0; l.state.Producers.Rows.Count() > 0; round++ {
 		l.commands = l.planner.Expiries(budget)
 		if size := len(l.commit()); size > budget+1<<10 || round > 1000 {
-			t.Fatalf("round %d of expiries has %d bytes, and %d producers are left", round, size, l.state.producers.Count())
+			t.Fatalf("round %d of expiries has %d bytes, and %d producers are left", round, size, l.state.Producers.Rows.Count())
 		}
 	}
 }

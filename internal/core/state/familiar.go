@@ -82,7 +82,7 @@ func (p *Planner) befriend(rows wire.Rows, keys *rowKeys, at int, sequence *wire
 		if f.streams.Len() >= most {
 			f.streams.Clear()
 		}
-		f.streams.Put(hash, strings.Clone(row.Name), familiarStream{next: p.offsets.bySlot.at(row.Slot), takesKeys: rows.At(i).IsKeyedBareName()})
+		f.streams.Put(hash, strings.Clone(row.Name), familiarStream{next: p.offsets.BySlot.At(row.Slot), takesKeys: rows.At(i).IsKeyedBareName()})
 	}
 	if client := keys.client(at); sequence != nil && f.clients.Get(client.Hash, client.Name) == nil {
 		if f.clients.Len() >= most {

@@ -32,8 +32,8 @@ func (c ColdPlan) TakeFound(generation uint64, found []wire.FoundRow, maxBytes i
 			continue
 		}
 		rows.fetched.add(k, row.Value)
-		if row.Value != nil && bytes+row.Size() <= maxBytes && c.offsets.newcomers.Get(k.Hash, k.Name) == nil {
-			c.offsets.newcomers.Put(k.Hash, k.Name, 0)
+		if row.Value != nil && bytes+row.Size() <= maxBytes && c.offsets.Newcomers.Get(k.Hash, k.Name) == nil {
+			c.offsets.Newcomers.Put(k.Hash, k.Name, 0)
 			c.foundLoads, bytes = append(c.foundLoads, row.LoadedRow), bytes+row.Size()
 		}
 	}

@@ -43,7 +43,7 @@ func (l *leader) decide(write wire.Write) wire.Result {
 			return l.state.AnswerRetry(&request.Append)
 		}
 	case *wire.ClientRequest:
-		decision = l.planner.Client(request, true)
+		decision = l.planner.Decide(request, 0, true)
 	case *wire.TopicRequest:
 		decision = l.planner.Topic(request, true)
 	case *wire.TxnRequest:

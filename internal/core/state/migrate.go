@@ -20,12 +20,8 @@ func (s decoded) migrateTables(c *wire.Codec) {
 		held := s.accounts.List[id].Used[quota.StateBytes] - quota.AccountCharge(s.accounts.List[id].User)[quota.StateBytes]
 		s.accounts.Charge(quota.AccountID(id), quota.Usage{quota.StateBytes: -held, quota.StreamBytes: held})
 	}
-	explain := func(id quota.AccountID, charge quota.Usage) { s.accounts.Explain(c, id, charge) }
 	s.streams.Convert(c, (*stream).fieldsV4, func(_ string, row *stream) { s.surplusPointers += surplusPointers(&row.Tree) })
-	s.clients.Convert(c, (*client).Fields, func(id string, row *client) { explain(row.account, row.charge(id)) })
-	s.Topics.Decode(c)
-	s.producers.Convert(c, (*producer).fieldsV3, func(key string, row *producer) { explain(row.account, producerCharge(key)) })
-	s.Groups.Decode(c)
+	s.decodeParts(c, 0, firstParts)
 	if s.version == 4 && len(c.Rest()) > 0 { // It is left out if there was no upgrade.
 		s.inherited.Fields(c)
 	}
@@ -37,30 +33,7 @@ func (s decoded) convertTables(c *wire.Codec) {
 		s.surplusPointers += surplusPointers(&row.Tree)
 		s.accounts.Charge(quota.Anonymous, quota.StreamCharge(name))
 	})
-	s.clients.Convert(c, (*client).fieldsV2, func(id string, row *client) {
-		if wire.IsIssued(id) {
-			_, user := wire.SplitOwner(id)
-			row.account = s.accounts.Open(user)
-		}
-		s.accounts.Charge(row.account, row.charge(id))
-	})
-	s.Topics.Decode(c)
-	s.producers.Convert(c, (*producer).fieldsV2, func(key string, row *producer) {
-		row.account = s.accounts.Open(parseProducerKey(key).Owner)
-		s.accounts.Charge(row.account, producerCharge(key))
-	})
-	s.Groups.Decode(c)
-}
-
-// FieldsV2 decodes a row of version 2. Its digests covered the entries' times, so they cannot be compared with today's.
-func (cl *client) fieldsV2(c *wire.Codec) {
-	cl.commonFields(c)
-	wire.Each(c, &cl.results, func(c *wire.Codec, s *saved) {
-		*s = saved{}
-		wire.Uint(c, &s.index)
-		wire.Uint(c, &s.offset)
-		wire.Uint(c, new(uint32))
-	})
+	s.decodeParts(c, 0, firstParts)
 }
 
 // codeDigest allows for versions 3 and 4, which had the CRC of their last frame.

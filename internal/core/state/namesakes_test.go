@@ -22,7 +22,7 @@ func TestARenumberedRetryIsNotSavedTwiceThoughItsUserWasAddedAgain(t *testing.T)
 				l.planner.limits.GenerationBytes, l.planner.limits.ShelfBytes = 1<<20, shelfBytes
 				l.state.clock.Age += 2 * l.planner.limits.ClientIdleMillis
 				l.commands = l.planner.Expiries(1 << 20)
-				if l.commit(); l.state.producers.Count() > 0 {
+				if l.commit(); l.state.Producers.Rows.Count() > 0 {
 					t.Fatal("the producer is still in memory")
 				}
 			}

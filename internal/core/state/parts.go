@@ -3,9 +3,11 @@ package state
 import (
 	"time"
 
+	"tideline/internal/core/state/clients"
 	"tideline/internal/core/state/cursors"
 	"tideline/internal/core/state/groups"
 	"tideline/internal/core/state/parts"
+	"tideline/internal/core/state/producers"
 	"tideline/internal/core/state/topics"
 	"tideline/internal/core/state/txns"
 	"tideline/internal/core/wire"
@@ -15,15 +17,25 @@ import (
 
 // parts lists them in the order in which snapshots have them. A new one goes last.
 func (s *State) parts() [partCount]parts.Part {
-	return [...]parts.Part{&s.Topics, &s.Groups, &s.Cursors, &s.Txns}
+	return [...]parts.Part{&s.Clients, &s.Topics, &s.Producers, &s.Groups, &s.Cursors, &s.Txns}
 }
 
-const partCount = 4
+const partCount = 6
+
+// storedSince is the version of the state that first had each.
+var storedSince = [...]uint32{2, 2, 2, 2, 5, 5}
+
+var _ [partCount]uint32 = storedSince
+
+// Other things lie between the parts in a snapshot, after so many of them. See Snapshot.Fields.
+const firstParts, middleParts = 4, 6
 
 // link must follow each move of the state in memory.
 func (s *State) link() {
 	shared := parts.Shared{Accounts: &s.accounts, Clock: &s.clock}
+	s.Clients.Link(shared, &s.Issued)
 	s.Topics.Link(shared, &s.offsetDrops)
+	s.Producers.Link(shared, &s.Topics, producers.Summary{Forgotten: &s.Forgotten, Inherited: &s.inherited, End: &s.LogID.End})
 	s.Groups.Link(shared, &s.Topics)
 	s.Cursors.Link(shared, &s.cursorChanges)
 	s.Txns.Link(shared, &s.Groups, &s.txnChanges, &s.Cold.shelved.endedTxnStep)
@@ -31,14 +43,16 @@ func (s *State) link() {
 
 // plans lists the parts' plans.
 func (p *Planner) plans() [partCount]parts.Plan {
-	return [...]parts.Plan{&p.topics, &p.groups, &p.cursors, &p.txns}
+	return [...]parts.Plan{p.clients, &p.topics, &p.producers, &p.groups, &p.cursors, &p.txns}
 }
 
 // beginPlans is for a new planner, once it has its budget.
 func (p *Planner) beginPlans() {
 	s, log := p.state, plannedLog{p}
 	leader := parts.Leader{Term: p.term, Limits: &p.limits, Budget: &p.budget, Board: p.board}
+	p.clients = clients.NewPlan(&s.Clients, leader, log)
 	p.topics = topics.NewPlan(&s.Topics, leader, log)
+	p.producers = producers.NewPlan(&s.Producers, leader, log, s.Cold.shelved.highestProducer, s.owedBound())
 	p.groups = groups.NewPlan(&s.Groups, leader, &s.Coordinators)
 	p.txns = txns.NewPlan(&s.Txns, leader, &p.topics, &p.groups, log)
 	p.cursors = cursors.NewPlan(&s.Cursors, leader, log)
@@ -47,6 +61,33 @@ func (p *Planner) beginPlans() {
 func (s *State) applyToParts(command wire.Command, frame wire.Frame) {
 	for _, part := range s.parts() {
 		part.Apply(command, frame)
+	}
+}
+
+func (s *State) freezeParts() (frozen [partCount]parts.Frozen) {
+	for i, part := range s.parts() {
+		frozen[i] = part.Freeze()
+	}
+	return frozen
+}
+
+func (s *Snapshot) encodeParts(c *wire.Codec, from, to int) {
+	for i := from; i < to; i++ {
+		switch {
+		case !c.Since(storedSince[i]):
+		case s.isCanonical:
+			s.parts[i].EncodeCanonical(c)
+		default:
+			s.parts[i].Encode(c)
+		}
+	}
+}
+
+func (s *State) decodeParts(c *wire.Codec, from, to int) {
+	for i := from; i < to; i++ {
+		if c.Since(storedSince[i]) {
+			s.parts()[i].Decode(c)
+		}
 	}
 }
 
@@ -66,6 +107,9 @@ func (p *Planner) Topics() *topics.Plan { return &p.topics }
 // Cursors is the plan for them.
 func (p *Planner) Cursors() *cursors.Plan { return &p.cursors }
 
+// Txns is the plan for them.
+func (p *Planner) Txns() *txns.Plan { return &p.txns }
+
 // planTopicDeletion has the plans foresee what applying a deletion does.
 func (p *Planner) planTopicDeletion(name string) {
 	p.partitions = nil
@@ -73,6 +117,3 @@ func (p *Planner) planTopicDeletion(name string) {
 		plan.TopicDeleted(name)
 	}
 }
-
-// Txns is the plan for them.
-func (p *Planner) Txns() *txns.Plan { return &p.txns }

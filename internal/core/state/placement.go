@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"tideline/internal/core/state/clients"
 	"tideline/internal/core/state/quota"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
@@ -31,8 +32,8 @@ func (p *Planner) BeginPlacement(request *wire.AppendRequest) *Placement {
 		return &Placement{planner: p, decision: *early}
 	}
 	placement := &Placement{planner: p, request: request, uncharged: request.Batches, newStreams: make(map[string]bool)}
-	if c.isNew {
-		placement.charge = clientCharge(request.Client)
+	if c.IsNew {
+		placement.charge = clients.Charge(request.Client)
 	}
 	return placement
 }
@@ -82,12 +83,12 @@ func (w *Placement) placeSlice(batches int) {
 	for group := range slices.Chunk(w.unplaced[:batches], table.PrefetchGroup) {
 		p.prefetchStreams(group)
 		for _, part := range group {
-			p.place(part, p.offsets.find(part.Stream))
+			p.place(part, p.offsets.Find(part.Stream))
 			w.decision.Entries += part.Batch.Count()
 		}
 	}
 	w.unplaced = w.unplaced[batches:]
 	if len(w.unplaced) == 0 {
-		p.finishAppend(request, p.sequences.find(request.Client), &w.decision)
+		p.finishAppend(request, p.clients.Sequences.Find(request.Client), &w.decision)
 	}
 }

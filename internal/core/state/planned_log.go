@@ -1,6 +1,11 @@
 package state
 
-import "tideline/internal/core/wire"
+import (
+	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/table"
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/wire"
+)
 
 // plannedLog is the Log of every part's plan: all that they may ask of the rest of the planner.
 type plannedLog struct{ p *Planner }
@@ -48,3 +53,20 @@ func (l plannedLog) RefuseNewTxn(user string) *wire.Result {
 func (l plannedLog) Applied() wire.LogID { return l.p.state.LogID }
 
 func (l plannedLog) DatedFrom() wire.LogID { return l.p.state.precedents.horizon }
+
+func (l plannedLog) Issued() uint64 { return l.p.clients.Issued }
+
+func (l plannedLog) Append(request *wire.AppendRequest, hasRoom bool, charge quota.Usage) Decision {
+	return l.p.append(request, hasRoom, charge)
+}
+
+func (l plannedLog) RequireOffShelf(id uint64, key string) { l.p.Cold().requireOffShelf(id, key) }
+
+func (l plannedLog) Head(stream string) index.Head {
+	_, head, _ := l.p.state.Rows().headOf(table.KeyOf(stream))
+	return head
+}
+
+func (l plannedLog) AppliedEntries() wire.Index { return l.p.state.Entries() }
+
+func (l plannedLog) ForgetBusyClient(id string) { l.p.familiar.forgetClient(id) }

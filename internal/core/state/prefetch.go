@@ -2,6 +2,8 @@ package state
 
 import (
 	"tideline/internal/core/base/prefetch"
+	"tideline/internal/core/state/clients"
+	"tideline/internal/core/state/producers"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
@@ -13,7 +15,7 @@ const bytesToRead, bytesToChange = 128, 512
 
 // rowKeys are the client IDs and the streams of a group of wire.Rows, in order.
 type rowKeys struct {
-	clients     table.Prefetcher[client] // A client that sends several in a row is here once.
+	clients     table.Prefetcher[clients.Row] // A client that sends several in a row is here once.
 	clientOf    [table.PrefetchGroup]uint8
 	streams     table.Prefetcher[stream]
 	hasProduces bool
@@ -29,15 +31,15 @@ func (s *State) prefetchRows(keys *rowKeys, rows wire.Rows, names string, bytes 
 		client, stream := row.Names(names)
 		names = names[row.NameBytes():]
 		if i == 0 || client != keys.client(i-1).Name {
-			keys.clients.Add(&s.clients, client)
+			keys.clients.Add(&s.Clients.Rows, client)
 		}
 		keys.clientOf[i] = uint8(keys.clients.Count - 1)
 		keys.streams.Add(&s.streams, stream)
 		keys.hasProduces = keys.hasProduces || row.IsProduce()
 	}
-	keys.clients.AskForRows(&s.clients)
+	keys.clients.AskForRows(&s.Clients.Rows)
 	keys.streams.AskForRows(&s.streams)
-	keys.clients.AskForContents(&s.clients, bytesToRead)
+	keys.clients.AskForContents(&s.Clients.Rows, bytesToRead)
 	if keys.streams.AskForContents(&s.streams, bytes); s.Cold.Generation > 0 {
 		s.prefetchOlder(&keys.streams)
 	}
@@ -49,7 +51,7 @@ func (s *State) prefetchToApply(keys *rowKeys, rows wire.Rows, names string) (re
 	rest = s.prefetchRows(keys, rows, names, bytesToChange)
 	for _, c := range keys.clients.Rows[:keys.clients.Count] {
 		if c != nil {
-			prefetch.Spare(c.Value.results)
+			prefetch.Spare(c.Value.Results)
 		}
 	}
 	for i := range rows.Len() {
@@ -61,35 +63,35 @@ func (s *State) prefetchToApply(keys *rowKeys, rows wire.Rows, names string) (re
 }
 
 // prefetchToDecide takes the first group of some writes' rows, and also asks for what has been planned.
-func (p *Planner) prefetchToDecide(keys *rowKeys, bundle *wire.AppendBundle, from, to int) (group wire.Rows, producers []table.Key) {
+func (p *Planner) prefetchToDecide(keys *rowKeys, bundle *wire.AppendBundle, from, to int) (group wire.Rows, senders []table.Key) {
 	p.prefetchWhole(bundle.WholeBetween(from, min(from+table.PrefetchGroup, to)))
 	rows, names := bundle.Between(from, to)
 	group, rest := rows.Cut(table.PrefetchGroup)
 	prefetch.Bytes(rest, len(group))
 	prefetch.Text(p.state.prefetchRows(keys, group, names, bytesToRead))
-	p.sequences.bySlot.prefetch(keys.clients.Slots[:keys.clients.Count])
-	if p.offsets.bySlot.prefetch(keys.streams.Slots[:group.Len()]); p.offsets.older != nil {
-		p.offsets.byOlderSlot.prefetch(p.state.scratch.older.Slots[:p.state.scratch.older.Count])
+	p.clients.Sequences.BySlot.Prefetch(keys.clients.Slots[:keys.clients.Count])
+	if p.offsets.BySlot.Prefetch(keys.streams.Slots[:group.Len()]); p.offsets.Older != nil {
+		p.offsets.ByOlderSlot.Prefetch(p.state.scratch.older.Slots[:p.state.scratch.older.Count])
 	}
 	if keys.hasProduces {
-		producers = p.state.prefetchProducers(group, names)
+		senders = p.state.prefetchProducers(group, names)
 	}
-	return group, producers
+	return group, senders
 }
 
 // prefetchBatches prepares for the rows of the batches' streams and producers, and returns the streams' likely slots.
 // It leaves their keys in the scratch.
 func (s *State) prefetchBatches(batches []ownedBatch, bytes int) (slots []int) {
-	streams, producers := &s.scratch.streams, &s.scratch.producers
-	streams.Count, producers.Count = 0, 0
+	streams, senders := &s.scratch.streams, &s.scratch.producers
+	streams.Count, senders.Count = 0, 0
 	for i := range batches {
 		streams.Add(&s.streams, batches[i].Stream)
 		if mark, marked := batches[i].Batch.Producer(); marked {
-			producers.Add(&s.producers, producerKey(mark.ID, batches[i].owner, batches[i].Stream))
+			senders.Add(&s.Producers.Rows, producers.Key(mark.ID, batches[i].owner, batches[i].Stream))
 		}
 	}
 	streams.Finish(&s.streams, bytes)
-	producers.Finish(&s.producers, bytes)
+	senders.Finish(&s.Producers.Rows, bytes)
 	return streams.Slots[:streams.Count]
 }
 
@@ -127,7 +129,7 @@ type scratch struct {
 	rows      rowKeys
 	older     table.Prefetcher[stream]
 	streams   table.Prefetcher[stream]
-	producers table.Prefetcher[producer]
+	producers table.Prefetcher[producers.Row]
 
 	producerKeys [table.PrefetchGroup]table.Key
 }
@@ -143,7 +145,7 @@ func (p *Planner) prefetchWhole(writes []wire.Write) {
 			batches = append(batches, ownedBatch{StreamBatch: request.Batches[0], owner: request.Owner})
 		}
 	}
-	p.offsets.bySlot.prefetch(p.state.prefetchBatches(batches, bytesToRead))
+	p.offsets.BySlot.Prefetch(p.state.prefetchBatches(batches, bytesToRead))
 }
 
 // prefetchStreams prepares to plan up to PrefetchGroup batches.
@@ -153,5 +155,5 @@ func (p *Planner) prefetchStreams(batches []wire.StreamBatch) {
 		names[i] = batches[i].Stream
 	}
 	p.state.prefetchNames(names[:len(batches)])
-	p.offsets.bySlot.prefetch(p.state.scratch.streams.Slots[:len(batches)])
+	p.offsets.BySlot.Prefetch(p.state.scratch.streams.Slots[:len(batches)])
 }

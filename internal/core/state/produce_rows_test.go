@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tideline/internal/core/state/logclock"
+	"tideline/internal/core/state/producers"
 	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
@@ -33,7 +34,7 @@ func (w *mixedProducer) write(era int, date int64) wire.Write {
 	if random.IntN(4) == 0 {
 		id = uint64(random.IntN(era + 1)) // It may have been forgotten.
 	}
-	mark := w.next[producerKey(id, "ann", stream)]
+	mark := w.next[producers.Key(id, "ann", stream)]
 	switch mark.ID = id; random.IntN(25) {
 	case 0:
 		mark.Sequence = max(mark.Sequence, 1) - 1
@@ -85,7 +86,7 @@ func TestProducesAreDecidedAndAppliedAsRowsAsTheyWouldBeWhole(t *testing.T) {
 				if request, isAppend := write.(*wire.AppendRequest); isAppend && want[len(want)-1].Code == wire.OK {
 					mark, _ := request.Batches[0].Batch.Producer()
 					mark.Sequence++
-					next[producerKey(mark.ID, "ann", request.Batches[0].Stream)] = mark
+					next[producers.Key(mark.ID, "ann", request.Batches[0].Stream)] = mark
 				}
 			}
 			for i, got := range bundled.decideBundle(writes) {
@@ -101,7 +102,7 @@ func TestProducesAreDecidedAndAppliedAsRowsAsTheyWouldBeWhole(t *testing.T) {
 			if !bytes.Equal(encodedProducers(bundled.state), encodedProducers(single.state)) || bundled.state.accounts.Total != single.state.accounts.Total {
 				t.Fatalf("seed %d, round %d: the producers' rows or their charges differ", seed, round)
 			}
-			if planner := bundled.planner; planner.producers.count > 0 || planner.budget.Total != (quota.Usage{}) {
+			if planner := bundled.planner; planner.producers.HasUnsettled() || planner.budget.Total != (quota.Usage{}) {
 				t.Fatalf("seed %d, round %d: the planner keeps what has been applied", seed, round)
 			}
 		}
@@ -114,25 +115,6 @@ func TestProducesAreDecidedAndAppliedAsRowsAsTheyWouldBeWhole(t *testing.T) {
 func encodedProducers(s *State) []byte {
 	var c wire.Codec
 	c.StartEncoding(nil)
-	s.producers.Freeze().EncodeCanonical(&c)
+	s.Producers.Freeze().EncodeCanonical(&c)
 	return c.Encoded()
-}
-
-func TestAProducersRowComesBackWhateverItsNumbersWidths(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	number := func(bits int) uint64 { return random.Uint64() >> (64 - random.IntN(bits+1)) }
-	for range 10_000 {
-		row := producer{
-			epoch: uint16(number(15)), next: uint32(number(31)), usedAt: int64(number(47)), account: quota.AccountID(number(32)),
-			opening: wire.Digest(number(64)), newest: int64(number(64)), doubted: number(1) == 1,
-		}
-		for i := range random.IntN(producerWindow + 1) {
-			row.counts[i], row.offsets[i], row.digests[i] = 1+uint32(number(31)), wire.Offset(number(64)), wire.Digest(number(64))
-		}
-		var back producer
-		data := row.appendTo([]byte("key"))[3:]
-		if length := back.decode(append(data, 0xff)); length != len(data) || back != row || back.decode(data[:len(data)-1]) != 0 {
-			t.Fatalf("%+v came back as %+v, from %d of %d bytes", row, back, length, len(data))
-		}
-	}
 }

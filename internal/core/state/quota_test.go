@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"tideline/internal/core/state/clients"
 	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
@@ -134,7 +135,7 @@ func TestTheDefaultsAllowAMillionStreamsAndClientIDs(t *testing.T) {
 	const million = 1_000_000
 	l := limited(t, quota.Defaults())
 	charge := quota.StreamCharge("shipment-123456789012345")
-	charge.Add(clientCharge("invoicing-worker-1234567@harrowgate"))
+	charge.Add(clients.Charge("invoicing-worker-1234567@harrowgate"))
 	for i := range charge {
 		charge[i] *= million
 	}
@@ -145,7 +146,7 @@ func TestTheDefaultsAllowAMillionStreamsAndClientIDs(t *testing.T) {
 
 func TestRetryWindowsHaveABoundInAll(t *testing.T) {
 	l := limited(t, quota.Quotas{})
-	l.state.accounts.Charge(l.state.accounts.Open("ann"), quota.Usage{quota.ExtraResults: allExtraResults * 9 / 10})
+	l.state.accounts.Charge(l.state.accounts.Open("ann"), quota.Usage{quota.ExtraResults: clients.AllExtraResults * 9 / 10})
 	for _, user := range []string{"ann", "bob"} {
 		for sequence := range wire.Sequence(20) {
 			request := appendAs(user, "s", "job")
@@ -154,7 +155,7 @@ func TestRetryWindowsHaveABoundInAll(t *testing.T) {
 		}
 	}
 	l.commit()
-	if ann, bob := len(l.state.clients.Get("job@ann").results), len(l.state.clients.Get("job@bob").results); ann != wire.MinKeep || bob != 20 {
+	if ann, bob := len(l.state.Clients.Rows.Get("job@ann").Results), len(l.state.Clients.Rows.Get("job@bob").Results); ann != wire.MinKeep || bob != 20 {
 		t.Errorf("ann, who has her share, keeps %d results, and bob keeps %d", ann, bob)
 	}
 }

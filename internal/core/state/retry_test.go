@@ -87,7 +87,7 @@ func TestARetirementOutlastsTheAppendAheadOfIt(t *testing.T) {
 		l := newLeader(t, New(wire.Membership{}), roomyLimits())
 		l.openID("")
 		l.expect(wire.OK, appendTo("s", id, 1, wire.Record{}))
-		retirement := l.planner.Client(&wire.ClientRequest{Action: wire.RetireID, Client: id}, true).Command
+		retirement := l.planner.Decide(&wire.ClientRequest{Action: wire.RetireID, Client: id}, 0, true).Command
 		l.commit()
 		l.expect(wire.ClientRetired, appendTo("s", id, 2, wire.Record{}))
 		l.commands = append(l.commands, retirement)

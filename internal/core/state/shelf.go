@@ -4,7 +4,9 @@ import (
 	"strings"
 
 	"tideline/internal/core/base/assert"
-	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/clients"
+	"tideline/internal/core/state/parts"
+	"tideline/internal/core/state/producers"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
@@ -65,6 +67,28 @@ func (s *shelved) clients(id string) *uint64 {
 	return &s.named
 }
 
+// of is the count that a row belongs to.
+func (s *shelved) of(shelf, key string) *uint64 {
+	switch shelf {
+	case clientShelf:
+		return s.clients(key)
+	case producerShelf:
+		return &s.producers
+	case groupShelf:
+		return &s.groups
+	}
+	return &s.txns
+}
+
+func (s *shelved) add(shelf, key string) {
+	switch *s.of(shelf, key)++; {
+	case shelf == clientShelf && wire.IsIssued(key):
+		s.highestID = max(s.highestID, uint64(ProducerID(key)))
+	case shelf == producerShelf:
+		s.highestProducer = max(s.highestProducer, producers.ParseKey(key).ID)
+	}
+}
+
 // lostEntries is the indexes that a restore gave up. See State.GiveUpTail.
 type lostEntries struct{ first, end wire.Index }
 
@@ -73,30 +97,26 @@ func (l *lostEntries) Fields(c *wire.Codec) {
 	wire.Uint(c, &l.end)
 }
 
+// partOn is the part whose rows a shelf has.
+func (r Rows) partOn(shelf string) parts.Shelvable {
+	switch shelf {
+	case clientShelf:
+		return &r.Clients
+	case producerShelf:
+		return &r.Producers
+	case groupShelf:
+		return &r.Groups
+	}
+	assert.That(shelf == txnShelf, "a row is shelved under a known name")
+	return &r.Txns
+}
+
 func (r Rows) shelve(command *wire.ShelveRows) {
 	counts := &r.Cold.shelved
 	for _, row := range command.Rows {
-		var account quota.AccountID
-		var charge quota.Usage
-		switch shelf, key := splitShelfName(row.Name); shelf {
-		case clientShelf:
-			c := r.clients.Get(key)
-			account, charge = c.account, c.charge(key)
-			r.clients.Remove(key)
-			if *counts.clients(key)++; wire.IsIssued(key) {
-				counts.highestID = max(counts.highestID, uint64(ProducerID(key)))
-			}
-		case producerShelf:
-			account, charge = r.producers.Get(key).account, producerCharge(key)
-			r.producers.Remove(key)
-			counts.producers, counts.highestProducer = counts.producers+1, max(counts.highestProducer, parseProducerKey(key).ID)
-		case groupShelf:
-			account, charge = r.Groups.Shelve(key)
-			counts.groups++
-		case txnShelf:
-			account, charge = r.Txns.Shelve(key)
-			counts.txns++
-		}
+		shelf, key := splitShelfName(row.Name)
+		account, charge := r.partOn(shelf).Shelve(key)
+		counts.add(shelf, key)
 		r.accounts.Refund(account, charge)
 		r.accounts.Charge(r.accounts.Open(encodedStream(row.Value).life().owner), charge.OnShelf())
 		r.streams.SetEncoded(table.KeyOf(row.Name), row.Value)
@@ -106,34 +126,17 @@ func (r Rows) shelve(command *wire.ShelveRows) {
 func (r Rows) unshelve(name string, value encodedStream) {
 	life, counts := value.life(), &r.Cold.shelved
 	account := r.accounts.Open(life.owner)
-	var charge quota.Usage
 	shelf, key := splitShelfName(name)
-	switch shelf {
-	case clientShelf:
-		c, created := r.clients.Create(key)
-		assert.That(created && life.shelved.Unpack(c), "only a shelved ID is loaded")
-		c.usedAt, c.account, charge = r.clock.Age, account, c.charge(key)
-		*counts.clients(key)--
-	case producerShelf:
-		p, created := r.producers.Create(key)
-		assert.That(created && life.shelved.Unpack(p), "only a shelved producer is loaded")
-		p.usedAt, p.account, charge = r.clock.Age, account, producerCharge(key)
-		counts.producers--
-	case groupShelf:
-		charge = r.Groups.Unshelve(key, life.shelved, account)
-		counts.groups--
-	case txnShelf:
-		charge = r.Txns.Unshelve(key, life.shelved, account)
-		counts.txns--
-	}
+	charge := r.partOn(shelf).Unshelve(key, life.shelved, account)
+	*counts.of(shelf, key)--
 	r.accounts.Charge(account, charge.Minus(charge.OnShelf()))
 	r.streams.SetEncoded(table.KeyOf(name), tombstone)
-	if shelf != clientShelf || isHandedOut(key) {
+	if shelf != clientShelf || clients.IsHandedOut(key) {
 		return
 	}
 	for _, lost := range r.Cold.lost {
-		if c := r.clients.Get(key); len(c.results) > 0 && c.results[len(c.results)-1].index < lost.end {
-			r.forgetAppendsFrom(key, lost.first)
+		if r.Clients.LastSavedBefore(key, lost.end) {
+			r.Clients.ForgetAppendsFrom(key, lost.first)
 		}
 	}
 }
@@ -141,17 +144,16 @@ func (r Rows) unshelve(name string, value encodedStream) {
 // MayBeShelved reports whether nothing can be said of a client ID without a look at the shelf.
 func (r Rows) MayBeShelved(id string) bool {
 	counts := &r.Cold.shelved
-	if id == "" || *counts.clients(id) == 0 || r.clients.Get(id) != nil {
+	if id == "" || *counts.clients(id) == 0 || r.Clients.Rows.Get(id) != nil {
 		return false
 	}
 	number := uint64(ProducerID(id))
-	return !isHandedOut(id) || counts.endedID < number && number <= counts.highestID
+	return !clients.IsHandedOut(id) || counts.endedID < number && number <= counts.highestID
 }
 
 func (r Rows) mayBeShelvedProducer(id uint64, key string) bool {
 	if counts := &r.Cold.shelved; counts.producers == 0 || id > counts.highestProducer {
 		return false
 	}
-	_, found, _ := r.readProducer(table.KeyOf(key), new(producer))
-	return !found
+	return !r.Producers.Rows.Has(table.KeyOf(key))
 }

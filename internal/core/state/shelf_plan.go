@@ -4,6 +4,7 @@ import (
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/state/groups"
 	"tideline/internal/core/state/parts"
+	"tideline/internal/core/state/producers"
 	"tideline/internal/core/state/quota"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
@@ -22,16 +23,15 @@ const (
 
 // plannedShelf is what a planner knows of the shelf beyond the state.
 type plannedShelf struct {
-	moving                 map[string]bool // Names on their way to the shelf, or back.
-	movingClients          int             // How many of them are client IDs.
-	highestShelvedProducer uint64
+	moving        map[string]bool // Names on their way to the shelf, or back.
+	movingClients int             // How many of them are client IDs.
 
 	clientSlot, producerSlot, groupSlot int
 }
 
 func newPlannedShelf(s *State) plannedShelf {
 	return plannedShelf{
-		moving: make(map[string]bool), highestShelvedProducer: s.Cold.shelved.highestProducer,
+		moving: make(map[string]bool),
 	}
 }
 
@@ -72,24 +72,23 @@ func (s *shelving) add(name string, account quota.AccountID, row interface{ Fiel
 }
 
 func (s *shelving) addClient(id string) {
-	s.sequences.forget(id)
+	s.clients.Sequences.Forget(id)
 	s.familiar.forgetClient(id)
-	row := s.state.clients.Get(id)
-	s.add(clientShelf+id, row.account, row)
+	row := s.state.Clients.Rows.Get(id)
+	s.add(clientShelf+id, row.Account, row)
 }
 
 func (s *shelving) addProducer(key string) {
-	var row producer
-	s.state.readProducer(table.KeyOf(key), &row)
-	s.add(producerShelf+key, row.account, &row)
+	var row producers.Row
+	s.state.Producers.Read(table.KeyOf(key), &row)
+	s.add(producerShelf+key, row.Account, &row)
 }
 
-// finish returns the command, which must be the next in the log. It plans an empty row for each producer, which keeps its batches off the usual path.
+// finish returns the command, which must be the next in the log.
 func (s *shelving) finish() *wire.ShelveRows {
 	for _, row := range s.command.Rows {
 		if shelf, key := splitShelfName(row.Name); shelf == producerShelf {
-			s.producers.add(table.KeyOf(key), new(producer)).command = s.command
-			s.highestShelvedProducer = max(s.highestShelvedProducer, parseProducerKey(key).ID)
+			s.producers.PlanShelving(key, s.command)
 		}
 	}
 	return s.command
@@ -146,12 +145,11 @@ func (c ColdPlan) hasDiskFor(id quota.AccountID) bool {
 }
 
 func (c ColdPlan) isClientInUse(id string) bool {
-	at := c.sequences.find(id)
-	return c.retiring[id] || c.isMovingClient(id) || at.planned > at.row.last
+	return c.clients.MayChange(id) || c.isMovingClient(id)
 }
 
 func (c ColdPlan) isProducerInUse(key string) bool {
-	return *c.producers.link(table.KeyOf(key)) != nil || c.moving[producerShelf+key]
+	return c.producers.MayChange(key) || c.moving[producerShelf+key]
 }
 
 // Shelve plans the shelving of up to about maxBytes of idle rows, or returns nil. Most of those that can expire are left to Expiries,
@@ -163,12 +161,12 @@ func (c ColdPlan) Shelve(maxBytes int) *wire.ShelveRows {
 	state, s := c.state, c.beginShelving(maxBytes)
 	total, kept := &state.accounts.Total, c.limits.IssuedClients/keptDivisor
 	idleBefore, nearlyFull := state.clock.Age-c.limits.ClientIdleMillis/shelvedIdleDivisor, c.nearlyFullUsers()
-	excess := state.clients.Count() - int(total[quota.IssuedCount]) - c.movingClients - kept
-	s.sweep(state.clients.Slots(), &c.clientSlot, excess > 0 || len(nearlyFull) > 0, func(slot int) {
-		row := *state.clients.At(slot)
-		id, account := row.Name, row.Value.account
+	excess := state.Clients.Rows.Count() - int(total[quota.IssuedCount]) - c.movingClients - kept
+	s.sweep(state.Clients.Rows.Slots(), &c.clientSlot, excess > 0 || len(nearlyFull) > 0, func(slot int) {
+		row := *state.Clients.Rows.At(slot)
+		id, account := row.Name, row.Value.Account
 		switch {
-		case id == "" || row.Value.usedAt >= idleBefore || c.isClientInUse(id):
+		case id == "" || row.Value.UsedAt >= idleBefore || c.isClientInUse(id):
 		case !wire.IsIssued(id) && excess > 0 && c.hasDiskFor(account):
 			excess--
 			s.addClient(id)
@@ -176,9 +174,9 @@ func (c ColdPlan) Shelve(maxBytes int) *wire.ShelveRows {
 			s.addClient(id)
 		}
 	})
-	s.sweep(state.producers.Slots(), &c.producerSlot, len(nearlyFull) > 0, func(slot int) {
-		row := state.producers.At(slot)
-		if row.Name != "" && row.Value.usedAt < idleBefore && nearlyFull[row.Value.account] && !c.isProducerInUse(row.Name) {
+	s.sweep(state.Producers.Rows.Slots(), &c.producerSlot, len(nearlyFull) > 0, func(slot int) {
+		row := state.Producers.Rows.At(slot)
+		if row.Name != "" && row.Value.UsedAt < idleBefore && nearlyFull[row.Value.Account] && !c.isProducerInUse(row.Name) {
 			s.addProducer(row.Name)
 		}
 	})
@@ -232,19 +230,19 @@ func (c ColdPlan) obstacleToClient(id string, hasRoom bool, unknown *[]string) O
 func (c ColdPlan) obstacleToProducer(request *wire.AppendRequest, hasRoom bool, unknown *[]string) Obstacle {
 	part := request.Batches[0]
 	mark, marked := part.Batch.Producer()
-	if !marked || request.Stages() || mark.ID > c.highestShelvedProducer {
+	if !marked || request.Stages() || mark.ID > c.producers.HighestShelved {
 		return NoObstacle
 	}
 	isAway := func(key string) bool {
 		return c.moving[producerShelf+key] || c.state.Rows().mayBeShelvedProducer(mark.ID, key)
 	}
-	own := producerKey(mark.ID, request.Owner, part.Stream)
+	own := producers.Key(mark.ID, request.Owner, part.Stream)
 	if !isAway(own) {
 		return NoObstacle
 	}
 	worst := c.obstacleOnShelf(producerShelf+own, hasRoom, unknown)
 	for _, other := range c.state.accounts.NamesakesOf(request.Owner) {
-		if key := producerKey(mark.ID, other, part.Stream); isAway(key) {
+		if key := producers.Key(mark.ID, other, part.Stream); isAway(key) {
 			worst = max(worst, c.obstacleOnShelf(producerShelf+key, hasRoom, unknown))
 		}
 	}
@@ -253,7 +251,7 @@ func (c ColdPlan) obstacleToProducer(request *wire.AppendRequest, hasRoom bool, 
 
 // requireOffShelf stops a leader that would take a shelved producer for a new one.
 func (c ColdPlan) requireOffShelf(id uint64, key string) {
-	if rows := c.state.Rows(); id <= c.highestShelvedProducer {
+	if rows := c.state.Rows(); id <= c.producers.HighestShelved {
 		name := producerShelf + key
 		assert.That(!c.moving[name] && (!rows.mayBeShelvedProducer(id, key) || rows.lifeOf(table.KeyOf(name)).shelved == ""), "a produce has been sifted")
 	}

@@ -19,7 +19,7 @@ import (
 //	| CRC | version | summary | accounts | streams | clients | topics | producers | groups | older streams | bases | cursors | txns |
 //	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+---------------+-------+---------+------+
 //
-// The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file, and ends with lasting and authorship.
+// The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file, and ends with any later parts.
 const Version = table.Version
 
 const headerBytes = 8
@@ -27,18 +27,13 @@ const headerBytes = 8
 // Snapshot is the state as it once was. Any thread may use it while the state moves on.
 type Snapshot struct {
 	Summary
-	streams   table.Frozen[stream]
-	clients   parts.Frozen
-	topics    parts.Frozen
-	producers parts.Frozen
-	groups    parts.Frozen
-	older     table.Frozen[stream]
-	bases     table.Frozen[packs.Base]
-	cursors   parts.Frozen
-	txns      parts.Frozen
-	accounts  []quota.Account
-	lasting   lasting
-	withheld  txns.Withheld
+	streams  table.Frozen[stream]
+	older    table.Frozen[stream]
+	bases    table.Frozen[packs.Base]
+	parts    [partCount]parts.Frozen
+	accounts []quota.Account
+	lasting  lasting
+	withheld txns.Withheld
 
 	authorship authorship
 
@@ -49,17 +44,18 @@ type Snapshot struct {
 func (s *State) Freeze() *Snapshot {
 	assert.That(!s.IsHalfApplied(), "a snapshot holds only whole frames")
 	return &Snapshot{
-		Summary: s.Summary, accounts: s.accounts.Freeze(), streams: s.streams.Freeze(), clients: s.clients.Freeze(),
-		topics: s.Topics.Freeze(), producers: s.producers.Freeze(), groups: s.Groups.Freeze(), older: s.older.Freeze(),
-		bases: s.bases.Freeze(), cursors: s.Cursors.Freeze(), txns: s.Txns.Freeze(), lasting: s.lasting.freeze(),
+		Summary: s.Summary, accounts: s.accounts.Freeze(), streams: s.streams.Freeze(), older: s.older.Freeze(),
+		bases: s.bases.Freeze(), parts: s.freezeParts(), lasting: s.lasting.freeze(),
 		authorship: s.authorship.freeze(), withheld: s.Withheld.Freeze(),
 	}
 }
 
 // Encode takes time in proportion to the state, so it belongs in a job.
 func (s *Snapshot) Encode() []byte {
-	size := s.streams.Size() + s.clients.Size() + s.topics.Size() + s.producers.Size() + s.groups.Size() + s.older.Size()
-	size += s.bases.Size() + s.cursors.Size() + s.txns.Size()
+	size := s.streams.Size() + s.older.Size() + s.bases.Size()
+	for _, part := range s.parts {
+		size += part.Size()
+	}
 	data := wire.Marshal(make([]byte, headerBytes, headerBytes+size+size/8), s)
 	binary.LittleEndian.PutUint32(data[4:], Version)
 	binary.LittleEndian.PutUint32(data, wire.Checksum(data[4:]))
@@ -85,7 +81,6 @@ func Decode(data []byte) (*State, error) {
 	if s.Cleaning.Expired > 0 {
 		s.expiredBy = s.LogID.End
 	}
-	s.expiredRows.missingID, s.beginnings.othersBy = s.Forgotten, s.LogID.End
 	return s, nil
 }
 
@@ -108,10 +103,10 @@ func (s *Snapshot) Fields(c *wire.Codec) {
 	s.code(c, Version)
 	wire.List(c, &s.accounts)
 	s.streams.Encode(c)
-	s.encodeParts(c, s.clients, s.topics, s.producers, s.groups)
+	s.encodeParts(c, 0, firstParts)
 	s.older.Encode(c)
 	s.bases.Encode(c)
-	s.encodeParts(c, s.cursors, s.txns)
+	s.encodeParts(c, firstParts, middleParts)
 	if s.inherited.Fields(c); c.Since(6) {
 		s.lasting.Fields(c)
 		s.authorship.Fields(c)
@@ -119,16 +114,7 @@ func (s *Snapshot) Fields(c *wire.Codec) {
 	if c.Since(7) {
 		s.withheld.Fields(c)
 	}
-}
-
-func (s *Snapshot) encodeParts(c *wire.Codec, frozen ...parts.Frozen) {
-	for _, part := range frozen {
-		if s.isCanonical {
-			part.EncodeCanonical(c)
-		} else {
-			part.Encode(c)
-		}
-	}
+	s.encodeParts(c, middleParts, partCount)
 }
 
 // decoded is a state that is being read from some version of the encoding.
@@ -145,14 +131,10 @@ func (s decoded) Fields(c *wire.Codec) {
 	}
 	s.accounts.Decode(c)
 	s.streams.Adopt(c, func(row *stream) { s.surplusPointers += surplusPointers(&row.Tree) })
-	s.clients.Decode(c, func(row *client) { s.accounts.Require(c, row.account) })
-	s.Topics.Decode(c)
-	s.producers.Decode(c, func(row *producer) { s.accounts.Require(c, row.account) })
-	s.Groups.Decode(c)
+	s.decodeParts(c, 0, firstParts)
 	s.older.Adopt(c, func(*stream) {})
 	s.bases.Decode(c, func(*packs.Base) {})
-	s.Cursors.Decode(c)
-	s.Txns.Decode(c)
+	s.decodeParts(c, firstParts, middleParts)
 	if s.inherited.Fields(c); c.Since(6) {
 		s.lasting.Fields(c)
 		s.authorship.Fields(c)
@@ -160,6 +142,7 @@ func (s decoded) Fields(c *wire.Codec) {
 	if c.Since(7) {
 		s.Withheld.Fields(c)
 	}
+	s.decodeParts(c, middleParts, partCount)
 }
 
 func (s *Summary) code(c *wire.Codec, version uint32) {
@@ -221,22 +204,4 @@ func (s *Summary) fieldsOfVersion5(c *wire.Codec) {
 	if c.Since(7) {
 		s.RelayRoll.Fields(c)
 	}
-}
-
-func (cl *client) Fields(c *wire.Codec) {
-	cl.commonFields(c)
-	wire.List(c, &cl.results)
-	wire.Uint(c, &cl.account)
-}
-
-func (cl *client) commonFields(c *wire.Codec) {
-	wire.Uint(c, &cl.last)
-	c.Bool(&cl.retired)
-	wire.Int(c, &cl.usedAt)
-}
-
-func (s *saved) Fields(c *wire.Codec) {
-	wire.Uint(c, &s.index)
-	wire.Uint(c, &s.offset)
-	s.digest.Fields(c)
 }

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"testing"
 
+	"tideline/internal/core/state/clients"
 	"tideline/internal/core/wire"
 )
 
@@ -14,7 +15,7 @@ func BenchmarkMillionRows(b *testing.B) {
 	s := New(wire.Membership{})
 	for i := range 1_000_000 {
 		s.streams.Edit(fmt.Sprint("stream-", i)).Add(wire.Index(i), 1, 1<<40, wire.Position(i)<<10, 100, ^uint32(i))
-		*s.clients.Edit(fmt.Sprint("client-", i)) = client{last: 1, usedAt: 1 << 40, results: []saved{{wire.Index(i), 0, ^wire.Digest(i)}}}
+		*s.Clients.Rows.Edit(fmt.Sprint("client-", i)) = clients.Row{Last: 1, UsedAt: 1 << 40, Results: []clients.Saved{{Index: wire.Index(i), Offset: 0, Digest: ^wire.Digest(i)}}}
 	}
 	snapshot := s.Freeze()
 	data := snapshot.Encode()

@@ -13,12 +13,13 @@ package state
 
 import (
 	"slices"
-	"strconv"
 
 	"tideline/internal/core/base/assert"
+	"tideline/internal/core/state/clients"
 	"tideline/internal/core/state/cursors"
 	"tideline/internal/core/state/groups"
 	"tideline/internal/core/state/logclock"
+	"tideline/internal/core/state/producers"
 	"tideline/internal/core/state/quota"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/state/topics"
@@ -66,7 +67,7 @@ type Summary struct {
 	Digest wire.Digest128  // Of the last frame applied, or 0 if that is not known.
 
 	clock      logclock.Clock
-	inherited  inherited
+	inherited  producers.Inherited
 	receipts   receipts
 	precedents precedents
 	Rescues    wire.Rescues // One for each wire.Rescued.
@@ -85,13 +86,13 @@ type State struct {
 	older   table.Table[stream]
 	fetched fetchedRows
 	sorted  sortedSlots
-	clients table.Table[client]
+	Clients clients.Table
 	bases   table.Table[packs.Base]
 	Cursors cursors.Table
 
 	// What only the Kafka door needs.
 	Topics    topics.Table
-	producers table.Table[producer]
+	Producers producers.Table
 	Groups    groups.Table
 	Txns      txns.Table
 	Withheld  txns.Withheld
@@ -103,70 +104,12 @@ type State struct {
 	scratch         scratch
 	surplusPointers int // In all named streams. See rowPointers.
 	accounts        quota.Accounts
-	expiredRows     expiredRows
-	beginnings      beginnings
 	lasting         lasting
 	recent          *recentRemovals
 	expiredBy       wire.Position // The operator's rule has deleted nothing since. Like recent, it is in no snapshot.
 
 	Spending   Spending
 	authorship authorship
-}
-
-// client is what the log remembers of a client ID.
-type client struct {
-	last    wire.Sequence
-	retired bool    // Only a named ID needs this. An issued one is known to have ended because its row is gone.
-	usedAt  int64   // The log's age at the last frame that named it.
-	results []saved // Of the latest appends, ending with last.
-	account quota.AccountID
-
-	// memory is where results lies, if that is known. No snapshot shares it during the epoch in which it was made.
-	memory      []saved
-	memoryEpoch table.Epoch
-}
-
-// addResult puts a result after those that are kept. They move up through their memory, and at its end start again at the front.
-func (c *client) addResult(kept []saved, result saved, now table.Epoch) {
-	if room := 2 * (len(kept) + 1); len(kept) == cap(kept) {
-		if c.memoryEpoch != now || len(c.memory) < room-room/4 || len(c.memory) > 2*room {
-			c.memory, c.memoryEpoch = make([]saved, room), now
-		}
-		kept = c.memory[:copy(c.memory, kept)]
-	}
-	c.results = append(kept, result)
-}
-
-// allExtraResults bounds the results that all clients together have remembered beyond their first wire.MinKeep. They take
-// about 16 bytes each in a snapshot. Beyond its user's share a client's window stops growing, and no append is refused.
-const allExtraResults = 1 << 21
-
-// clientHead is what an append needs to know of a client ID.
-type clientHead struct {
-	last    wire.Sequence
-	retired bool
-}
-
-func (s *State) clientHead(id table.Key) (slot int, head clientHead, exists bool) {
-	if row := s.clients.FindKey(id); row != nil {
-		return row.Slot, clientHead{row.Value.last, row.Value.retired}, true
-	}
-	return 0, clientHead{}, false
-}
-
-func (c *client) extraResults() int64 { return int64(max(len(c.results)-wire.MinKeep, 0)) }
-
-func (c *client) charge(id string) quota.Usage {
-	charge := clientCharge(id)
-	charge[quota.ExtraResults] = c.extraResults()
-	return charge
-}
-
-// saved is where an append's first entry went, and the digest of its contents, or 0 if that is not known.
-type saved struct {
-	index  wire.Index
-	offset wire.Offset
-	digest wire.Digest
 }
 
 // New makes the state of an empty log.
@@ -176,12 +119,12 @@ func New(membership wire.Membership) *State {
 		accounts:  quota.NewAccounts(),
 		streams:   table.New((*stream).Fields),
 		older:     table.New((*stream).Fields),
-		clients:   table.New((*client).Fields),
+		Clients:   clients.New(),
 		bases:     table.New((*packs.Base).Fields),
 		Cursors:   cursors.New(),
 		Txns:      txns.New(),
 		Topics:    topics.New(),
-		producers: table.New((*producer).Fields),
+		Producers: producers.New(),
 		Groups:    groups.New(),
 	}
 	s.link()
@@ -191,8 +134,7 @@ func New(membership wire.Membership) *State {
 // LimitCaches sets how many rows of each table are kept decoded, unless that is 0. The simulator makes it few.
 func (s *State) LimitCaches(rows int) {
 	if rows > 0 {
-		s.streams.CacheRows, s.clients.CacheRows = rows, rows
-		s.producers.CacheRows, s.bases.CacheRows = rows, rows
+		s.streams.CacheRows, s.bases.CacheRows = rows, rows
 		for _, part := range s.parts() {
 			part.LimitCache(rows)
 		}
@@ -211,7 +153,7 @@ func (s *State) Replace(other *State) {
 
 // Counts is the number of streams that have not ended, and of remembered client IDs.
 func (s *State) Counts() (streams, clients int) {
-	return int(s.accounts.Total[quota.StreamCount]), s.clients.Count() + int(s.Cold.shelved.named+s.Cold.shelved.issued+s.Cold.shelved.keys)
+	return int(s.accounts.Total[quota.StreamCount]), s.Clients.Rows.Count() + int(s.Cold.shelved.named+s.Cold.shelved.issued+s.Cold.shelved.keys)
 }
 
 // AddArchived notes that the archive holds a segment with this hash, or zero if it has none. A repeat changes nothing.
@@ -225,57 +167,14 @@ func (s *Summary) AddArchived(segment wire.Segment, hash wire.Hash) {
 	}
 }
 
-// editClient charges the user if the client ID is new.
-func (s *State) editClient(id table.Key, user string) *client {
-	c, created := s.clients.CreateKey(id)
-	if created {
-		c.account = s.accounts.Open(user)
-		s.accounts.Charge(c.account, clientCharge(id.Name))
-	}
-	return c
-}
-
-// retireClient keeps a named ID's row, so that it is never taken for new, and its last number, so that a late retry is not
-// called refused.
-func (s *State) retireClient(command *wire.RetireClient) {
-	id, user := command.Client, command.Owner
-	c := s.editClient(table.KeyOf(id), user)
-	s.accounts.Refund(c.account, c.charge(id))
-	if wire.IsIssued(id) {
-		s.clients.Remove(id)
-		return
-	}
-	*c = client{last: c.last, retired: true, account: c.account}
-	if command.IsV1() {
-		c.last = 0 // As in the checkpoints of that time, since every replica must come to the same state.
-	}
-	s.accounts.Charge(c.account, c.charge(id))
-}
-
-func (s *State) mayKeepMoreResults(account quota.AccountID) bool {
-	return quota.ShareLeft(s.accounts.List[account].Used[quota.ExtraResults], s.accounts.Total[quota.ExtraResults], allExtraResults) > 0
-}
-
 func (s *State) remember(saving *wire.Append, first wire.Index) {
 	if saving.Rider != nil {
 		s.applyRider(saving, first)
 	}
 	if saving.Client != "" {
-		result := saved{first, saving.Batches[0].Batch.Offset(), saving.Digest}
-		s.rememberResult(s.editClient(table.KeyOf(saving.Client), saving.Owner), saving.Sequence, saving.Keep, result)
+		result := clients.Saved{Index: first, Offset: saving.Batches[0].Batch.Offset(), Digest: saving.Digest}
+		s.Clients.Remember(s.Clients.Edit(table.KeyOf(saving.Client), saving.Owner), saving.Sequence, saving.Keep, result)
 	}
-}
-
-func (s *State) rememberResult(c *client, sequence wire.Sequence, wanted uint16, result saved) {
-	assert.That(sequence == c.last+1 && !c.retired, "a client's appends enter the log once each, in order")
-	keep := min(max(int(wanted), wire.MinKeep), wire.MaxKeep)
-	if keep > len(c.results) && !s.mayKeepMoreResults(c.account) {
-		keep = max(len(c.results), wire.MinKeep)
-	}
-	extraBefore := c.extraResults()
-	c.last, c.usedAt = sequence, s.clock.Age
-	c.addResult(c.results[max(0, len(c.results)+1-keep):], result, s.clients.Epoch())
-	s.accounts.ChargeOne(c.account, quota.ExtraResults, c.extraResults()-extraBefore)
 }
 
 func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
@@ -287,11 +186,6 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.Runs = *command
 	case *wire.Disks:
 		s.Disks = *command
-	case *wire.OpenClient:
-		s.Issued++
-		s.editClient(table.KeyOf(issuedID(s.Issued, command.Owner)), command.Owner).usedAt = s.clock.Age
-	case *wire.RetireClient:
-		s.retireClient(command)
 	case *wire.IndexBlock:
 		s.absorbBlock(command, frame.Address()+wire.Position(command.At))
 	case *wire.SetTopic:
@@ -342,10 +236,6 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 	case *wire.ChangeCursors:
 		noteOutset(s, command.Outset)
 		s.applyToParts(command, frame)
-	case *wire.ForgetProducer:
-		s.forgetProducer(command)
-	case *wire.DoubtProducer:
-		s.doubtProducer(command)
 	case *wire.BoundForgotten:
 		s.inherit(true)
 	case *wire.Unconfirmed:
@@ -396,49 +286,12 @@ func (s *Summary) Expire(before wire.Segment) {
 	s.Cleaning.Expire(before)
 }
 
-// Recall is the result of a client's committed append, as a retry is told it.
-func (s *State) Recall(id string, sequence wire.Sequence) wire.Result {
-	original, remembered := s.findSaved(id, sequence)
-	if !remembered {
-		return unchecked(id, sequence)
-	}
-	return wire.Result{Code: wire.OK, Index: original.index, Offset: original.offset, Repeat: true}
-}
-
-func unchecked(id string, sequence wire.Sequence) wire.Result {
-	return wire.Refusal(wire.Unchecked, "number %d of client %q was used too long ago for its contents to be checked: "+
-		"the log holds this append or another under it, and nothing was added", sequence, id)
-}
-
 // AnswerRetry answers an append whose sequence number is known to be committed. It says saved only if the digests agree.
 func (s *State) AnswerRetry(retry *wire.Append) wire.Result {
 	if s.Rows().MayBeShelved(retry.Client) {
 		return wire.Refusal(wire.Busy, "client ID %q has just left memory: send this again", retry.Client)
 	}
-	original, _ := s.findSaved(retry.Client, retry.Sequence)
-	if original.digest == 0 {
-		return unchecked(retry.Client, retry.Sequence)
-	}
-	if original.digest != retry.Digest {
-		return wire.Refusal(wire.SequenceConflict, "number %d of client %q was saved at index %d with other contents: "+
-			"is another process using this client ID?", retry.Sequence, retry.Client, original.index)
-	}
-	return s.Recall(retry.Client, retry.Sequence)
-}
-
-// HoldsRetry reports whether this very append is saved under a client ID that is still in use, and if so gives its result.
-func (s *State) HoldsRetry(retry *wire.Append) (result wire.Result, held bool) {
-	if c := s.clients.Get(retry.Client); c == nil || c.retired || retry.Sequence > c.last {
-		return result, false
-	}
-	result = s.AnswerRetry(retry)
-	return result, result.Code == wire.OK
-}
-
-// IsUnused reports whether a client ID is open, and has saved nothing.
-func (s *State) IsUnused(id string) bool {
-	c := s.clients.Get(id)
-	return c != nil && !c.retired && c.last == 0
+	return s.Clients.AnswerRetry(retry)
 }
 
 // LastSequence is the last committed number of a named client ID, unless that is retired or not allowed.
@@ -446,20 +299,14 @@ func (s *State) LastSequence(id string) (last wire.Sequence, known bool) {
 	if wire.CheckName(id) != nil || wire.IsIssued(id) || s.Rows().MayBeShelved(id) {
 		return 0, false
 	}
-	if c := s.clients.Get(id); c != nil {
-		return c.last, !c.retired
+	if c := s.Clients.Rows.Get(id); c != nil {
+		return c.Last, !c.Retired
 	}
 	return 0, true
 }
 
-func (s *State) findSaved(id string, sequence wire.Sequence) (original saved, remembered bool) {
-	c := s.clients.Get(id)
-	if c == nil || sequence > c.last || c.last-sequence >= wire.Sequence(len(c.results)) {
-		return saved{}, false
-	}
-	return c.results[len(c.results)-1-int(c.last-sequence)], true
-}
+// AgeInMinutes is the log's own time, by which rows expire.
+func (s *State) AgeInMinutes() wire.Sequence { return s.clock.Minutes() }
 
-func issuedID(number uint64, owner string) string {
-	return wire.WithOwner(wire.IssuedPrefix+strconv.FormatUint(number, 10), owner)
-}
+// ProducerID is the Kafka producer ID that goes with a client ID that the log handed out.
+func ProducerID(client string) int64 { return clients.NumberOf(client) }

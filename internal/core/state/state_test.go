@@ -55,7 +55,7 @@ var (
 func (p *pipeline) drawAppend() *wire.AppendRequest {
 	request := &wire.AppendRequest{Append: wire.Append{Client: anyClient.Draw(p.t, "client")}}
 	step := rapid.SampledFrom([]int{1, 1, 1, 1, 0, -1, 2}).Draw(p.t, "step")
-	request.Sequence = wire.Sequence(max(1, int(p.planner.client(request.Client).last)+step))
+	request.Sequence = wire.Sequence(max(1, int(p.planner.clients.Find(request.Client).Last)+step))
 	for _, stream := range rapid.SliceOfN(anyStream, 1, 3).Draw(p.t, "streams") {
 		records := make([]wire.Record, rapid.IntRange(1, 3).Draw(p.t, "records"))
 		request.Batches = append(request.Batches, wire.StreamBatch{Stream: stream, Batch: wire.NewBatch(records...)})
@@ -70,7 +70,7 @@ func (p *pipeline) seal() {
 	for range rapid.IntRange(0, 4).Draw(p.t, "writes") {
 		var decision Decision
 		if action := wire.ClientAction(rapid.IntRange(0, 20).Draw(p.t, "action")); action >= 18 {
-			decision = p.planner.Client(&wire.ClientRequest{Action: action - 18, Client: anyClient.Draw(p.t, "client")}, true)
+			decision = p.planner.Decide(&wire.ClientRequest{Action: action - 18, Client: anyClient.Draw(p.t, "client")}, 0, true)
 		} else {
 			request := p.drawAppend()
 			if decision = p.planner.Append(request, true); decision.Command != nil {
@@ -105,8 +105,8 @@ func (p *pipeline) commit() {
 // checkRecall requires a retry to be told what the original was, for as long as its result must be remembered.
 func (p *pipeline) checkRecall(s *State) {
 	for a, want := range p.saved {
-		got, c := s.Recall(a.client, a.sequence), s.clients.Get(a.client)
-		remembered := c != nil && !c.retired && c.last-a.sequence < wire.MinKeep
+		got, c := s.Clients.Recall(a.client, a.sequence), s.Clients.Rows.Get(a.client)
+		remembered := c != nil && !c.Retired && c.Last-a.sequence < wire.MinKeep
 		if remembered != (got.Code == wire.OK) || remembered && (got.Index != want.Index || got.Offset != want.Offset) {
 			p.t.Fatalf("%v is recalled as %+v, and was saved as %+v", a, got, want)
 		}
@@ -138,8 +138,8 @@ func TestPlansApplyAndSurviveASnapshot(t *testing.T) {
 		for len(p.inFlight) > 0 {
 			p.commit()
 		}
-		if held := p.planner.offsets.newcomers.Len() + p.planner.sequences.newcomers.Len() + len(p.planner.retiring); held != 0 {
-			t.Fatalf("with nothing in flight the planner still holds %d names", held)
+		if p.planner.offsets.Newcomers.Len() != 0 || p.planner.clients.HasUnsettled() {
+			t.Fatal("with nothing in flight the planner still holds names")
 		}
 		joined, err := Decode(encoded)
 		if err != nil || !bytes.Equal(snapshot.Encode(), encoded) {
@@ -169,9 +169,9 @@ func recounted(s *State) (total quota.Usage) {
 	for slot := range s.streams.Slots() {
 		total.Add(quota.StreamCharge(s.streams.At(slot).Name))
 	}
-	for slot := range s.clients.Slots() {
-		if c := s.clients.At(slot); c.Name != "" {
-			total.Add(c.Value.charge(c.Name))
+	for slot := range s.Clients.Rows.Slots() {
+		if c := s.Clients.Rows.At(slot); c.Name != "" {
+			total.Add(c.Value.Charge(c.Name))
 		}
 	}
 	return total

@@ -95,6 +95,8 @@ func (l *life) isVacant() bool { return l.deleted || l.expired }
 
 func (l *life) hasEnded() bool { return l.closed || l.isVacant() }
 
+const expiredStreamBytes = 32
+
 func (l *life) charge(name string) quota.Usage {
 	charge := quota.StreamCharge(name)
 	if l.hasEnded() {

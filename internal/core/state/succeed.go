@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"tideline/internal/core/state/clients"
 	"tideline/internal/core/state/parts"
 	"tideline/internal/core/wire"
 )
@@ -35,7 +36,7 @@ func (s *Succession) code(c *wire.Codec) {
 // IDs leaps, so that none which the lost history gave out is given out again. The leap depends on the new cluster,
 // which keeps apart two clusters that carry on from the same one. Named IDs and idempotency keys stay as they are.
 func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
-	retireAll(s, isHandedOut)
+	s.Clients.RetireAll(clients.IsHandedOut)
 	s.Cold.shelved.endedID = s.Cold.shelved.highestID
 	s.Issued += leapOf(cluster)
 	s.Membership, s.Sponsor, s.Disks = membership, 0, nil
@@ -43,17 +44,6 @@ func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
 	s.ArchiveID, s.Consents, s.ArchiveTerms = 0, nil, nil
 	s.Scrub, s.RelayRoll = wire.Scrub{}, ""
 	s.Cold.Retired = nil // Only a restore of the dead cluster could need them.
-}
-
-// isHandedOut reports whether the log chose a client ID.
-func isHandedOut(id string) bool { return wire.IsIssued(id) && !wire.IsIdempotencyID(id) }
-
-func retireAll(s *State, isOfKind func(id string) bool) {
-	for slot := range s.clients.Slots() {
-		if id := s.clients.At(slot).Name; isOfKind(id) {
-			s.retireClient(&wire.RetireClient{Client: id})
-		}
-	}
 }
 
 // GiveUpTail gives up the log from a position, whose first entry has this index, to its end. A client's retry of an append there
@@ -66,26 +56,7 @@ func (s *State) GiveUpTail(from wire.Position, first wire.Index) {
 	if s.Cold.shelved.named+s.Cold.shelved.keys > 0 {
 		s.Cold.lost = append(slices.Clip(s.Cold.lost), lostEntries{first, s.Entries()})
 	}
-	for slot := range s.clients.Slots() {
-		if id := s.clients.At(slot).Name; id != "" && !isHandedOut(id) {
-			s.forgetAppendsFrom(id, first)
-		}
-	}
-}
-
-func (s *State) forgetAppendsFrom(id string, first wire.Index) {
-	c := s.clients.Edit(id)
-	kept := len(c.results)
-	for kept > 0 && c.results[kept-1].index >= first {
-		kept--
-	}
-	s.accounts.Refund(c.account, c.charge(id))
-	c.last -= wire.Sequence(len(c.results) - kept)
-	c.results = slices.Clone(c.results[:kept])
-	s.accounts.Charge(c.account, c.charge(id))
-	if kept == 0 && c.last > 0 {
-		s.retireClient(&wire.RetireClient{Client: id})
-	}
+	s.Clients.ForgetAllFrom(first)
 }
 
 func leapOf(cluster wire.ClusterID) uint64 { return leastIssuedLeap + uint64(cluster)%leapSpread }
@@ -103,7 +74,7 @@ func (s *State) Replay(frame wire.Frame) {
 			keptKeys = keptKeys || isRescued
 		})
 		if !keptKeys {
-			retireAll(s, wire.IsIdempotencyID)
+			s.Clients.RetireAll(wire.IsIdempotencyID)
 		}
 	}
 	s.Apply(frame, func(string) {})

@@ -3,6 +3,8 @@ package state
 import (
 	"bytes"
 
+	"tideline/internal/core/state/clients"
+	"tideline/internal/core/state/producers"
 	"tideline/internal/core/state/quota"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/state/txns"
@@ -54,18 +56,18 @@ func (c ColdPlan) shelfSweeps() (ofIDs, ofProducers, ofTxns Sweep) {
 	}
 	if c.state.Cold.shelved.issued+c.state.Cold.shelved.keys > 0 {
 		ofIDs = Sweep{clientShelf + wire.IssuedPrefix, basis, func(name, value []byte) bool {
-			var row client
+			var row clients.Row
 			content, id := encodedStream(value).life(), string(name[len(clientShelf):])
 			mayGoEarly := shortOfIDs[content.owner] && !wire.IsIdempotencyID(id)
 			return content.shelved.Unpack(&row) &&
-				(row.usedAt < idleBefore || row.usedAt < now-pressedIdle && mayGoEarly || isHandedOut(id) && uint64(ProducerID(id)) <= endedID)
+				(row.UsedAt < idleBefore || row.UsedAt < now-pressedIdle && mayGoEarly || clients.IsHandedOut(id) && uint64(ProducerID(id)) <= endedID)
 		}}
 	}
 	if len(shortOfShelf) > 0 {
 		ofProducers = Sweep{producerShelf, basis, func(_, value []byte) bool {
-			var row producer
+			var row producers.Row
 			content := encodedStream(value).life()
-			return shortOfShelf[content.owner] && content.shelved.Unpack(&row) && row.usedAt < idleBefore
+			return shortOfShelf[content.owner] && content.shelved.Unpack(&row) && row.UsedAt < idleBefore
 		}}
 	}
 	if len(shortOfShelf) > 0 && c.state.Cold.shelved.txns > 0 {
@@ -138,9 +140,9 @@ func (c ColdPlan) ExpireShelved(names []string, maxBytes int) (commands []wire.C
 		case txnShelf:
 			commands = append(commands, c.Txns().PlanChore(key, content.owner, wire.ForgetTxn, &maxBytes))
 		default:
-			var row producer
+			var row producers.Row
 			content.shelved.Unpack(&row)
-			commands = append(commands, c.forgetProducer(key, &row))
+			commands = append(commands, c.producers.Forget(key, &row))
 		}
 	}
 	if commands == nil {

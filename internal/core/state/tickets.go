@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/core/state/clients"
 	"tideline/internal/core/wire"
 )
 
@@ -45,11 +46,11 @@ func HoldsErrand(s *State, request wire.Write) (result wire.Result, isDone bool)
 		return result, false
 	}
 	id := retirement.Client
-	if c := s.clients.Get(id); c != nil {
-		return result, c.retired
+	if c := s.Clients.Rows.Get(id); c != nil {
+		return result, c.Retired
 	}
 	number := ProducerID(id)
-	return result, isHandedOut(id) && 0 < number && uint64(number) <= s.Issued && !s.Rows().MayBeShelved(id)
+	return result, clients.IsHandedOut(id) && 0 < number && uint64(number) <= s.Issued && !s.Rows().MayBeShelved(id)
 }
 
 func (r *receipts) Fields(c *wire.Codec) {

@@ -248,7 +248,7 @@ func TestALaterDatedBatchIsNotSavedTwiceByALeaderThatHadNoCheckpoint(t *testing.
 		limits.ClientIdleMillis = testIdle
 		l := newLeader(t, s, limits)
 		l.pass(2 * testIdle)
-		if s.producers.Count() > 0 {
+		if s.Producers.Rows.Count() > 0 {
 			t.Fatal("ann's producer was not forgotten")
 		}
 		before := s.Entries()
@@ -265,9 +265,9 @@ func TestALaterDatedBatchThatWasForgottenWithNoBoundIsNotSavedTwice(t *testing.T
 	limits := roomyLimits()
 	limits.ClientIdleMillis = testIdle
 	l := newLeader(t, s, limits)
-	l.planner.doubts.owesBound = false
+	l.planner.producers.DueBound()
 	l.pass(2 * testIdle)
-	if s.producers.Count() > 0 || s.inherited.until != 0 {
+	if s.Producers.Rows.Count() > 0 || s.inherited.Until != 0 {
 		t.Fatal("ann's producer was not forgotten without a bound")
 	}
 	for range 2 {
@@ -275,7 +275,7 @@ func TestALaterDatedBatchThatWasForgottenWithNoBoundIsNotSavedTwice(t *testing.T
 		l.expect(wire.Unchecked, retry) // The first time, this leader has yet to write the bound.
 		l.pass(logclock.LongestTick)
 	}
-	if l.state.awaitsBound() {
+	if l.state.owedBound() != nil {
 		t.Error("no bound was written")
 	}
 }

@@ -26,7 +26,7 @@ const longAgo = 1
 func newPurging(t *testing.T, software string) *purging {
 	p := &purging{story: story{t: t, state: state.New(wire.Membership{}), date: 1000, software: software}}
 	p.elect()
-	p.commit(p.planner.Client(&wire.ClientRequest{Action: wire.OpenID}, true))
+	p.commit(p.planner.Decide(&wire.ClientRequest{Action: wire.OpenID}, 0, true))
 	p.commit(p.planner.Topic(&wire.TopicRequest{Name: "t", Partitions: 1}, true))
 	return p
 }

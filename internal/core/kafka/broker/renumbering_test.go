@@ -98,7 +98,7 @@ func newStory(t *testing.T, seed uint64, software string) *story {
 	}
 	s.tell("seed %d of client %q, with %d values and dating %d", seed, software, values, dating)
 	s.elect()
-	s.commit(s.planner.Client(&wire.ClientRequest{Action: wire.OpenID}, true))
+	s.commit(s.planner.Decide(&wire.ClientRequest{Action: wire.OpenID}, 0, true))
 	s.commit(s.planner.Topic(&wire.TopicRequest{Name: "t", Partitions: 1}, true))
 	s.connect()
 	if s.random.IntN(2) == 0 {
@@ -256,7 +256,7 @@ func readIn(messages []wire.Message) *wire.ReadRequest {
 func (s *story) readBack(request *wire.ReadRequest) wire.Message {
 	from := wire.Offset(request.From)
 	if back := request.ReadBack; back != nil {
-		offsets, _ := s.state.LatestBatches(back.Producer, "", back.Stream)
+		offsets, _ := s.state.Producers.LatestBatches(back.Producer, "", back.Stream)
 		if back.Back >= len(offsets) {
 			return &wire.Result{ID: request.ID, Code: wire.OK}
 		}

@@ -73,3 +73,6 @@ func (c *Clock) Code(codec *wire.Codec, version uint32) {
 		wire.Int(codec, &c.reckoned)
 	}
 }
+
+// Minutes is the age as doors are told it.
+func (c *Clock) Minutes() wire.Sequence { return wire.Sequence(c.Age / 60_000) }

@@ -1,9 +1,12 @@
-package state
+package producers
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
 
@@ -17,14 +20,14 @@ func TestAProducersNumbersWrap(t *testing.T) {
 	mark := func(sequence int) wire.Producer {
 		return wire.Producer{ID: 1, Epoch: 3, Sequence: uint32(sequence) & wire.SequenceMask}
 	}
-	sender := producer{epoch: 3}
+	sender := Row{epoch: 3}
 	for i := range 7 { // Batches of three, from -14 to 6.
 		if next := mark(3*i - 14); i > 0 && !sender.expects(next) {
 			t.Fatalf("%+v does not expect %+v", sender, next)
 		}
-		sender.add(&produced{mark: mark(3*i - 14), count: 3, offset: wire.Offset(100 + 10*i), digest: 7})
+		sender.add(&Batch{mark: mark(3*i - 14), count: 3, offset: wire.Offset(100 + 10*i), digest: 7})
 	}
-	var restored producer
+	var restored Row
 	if err := wire.Unmarshal(wire.Marshal(nil, &sender), &restored); err != nil || restored != sender {
 		t.Fatalf("%+v came back as %+v: %v", sender, restored, err)
 	}
@@ -49,5 +52,50 @@ func TestAProducersNumbersWrap(t *testing.T) {
 		if sender.expects(example.mark) || got.Code != example.code || got.Offset != example.offset {
 			t.Errorf("%s: got %+v", name, got)
 		}
+	}
+}
+
+func TestOnlyTheLatestExpiredRowsAreKept(t *testing.T) {
+	var kept ExpiredRows
+	for i := range 2*ExpiredRowsPerGeneration + 1 {
+		kept.Add(fmt.Sprint(i), &Row{})
+	}
+	if count := len(kept.newer) + len(kept.older); count != ExpiredRowsPerGeneration+1 {
+		t.Errorf("%d are kept", count)
+	}
+}
+
+func TestAProducersRowComesBackWhateverItsNumbersWidths(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	number := func(bits int) uint64 { return random.Uint64() >> (64 - random.IntN(bits+1)) }
+	for range 10_000 {
+		row := Row{
+			epoch: uint16(number(15)), Next: uint32(number(31)), UsedAt: int64(number(47)), Account: quota.AccountID(number(32)),
+			opening: wire.Digest(number(64)), newest: int64(number(64)), doubted: number(1) == 1,
+		}
+		for i := range random.IntN(wire.ProducerWindow + 1) {
+			row.counts[i], row.offsets[i], row.digests[i] = 1+uint32(number(31)), wire.Offset(number(64)), wire.Digest(number(64))
+		}
+		var back Row
+		data := row.appendTo([]byte("key"))[3:]
+		if length := back.decode(append(data, 0xff)); length != len(data) || back != row || back.decode(data[:len(data)-1]) != 0 {
+			t.Fatalf("%+v came back as %+v, from %d of %d bytes", row, back, length, len(data))
+		}
+	}
+}
+
+func TestARowWhoseBeginningIsDroppedIsNotTakenForOlder(t *testing.T) {
+	var kept beginnings
+	const rows = 3*ExpiredRowsPerGeneration + 1
+	for i := range wire.Position(rows) {
+		kept.add(fmt.Sprint(int64(i)), i)
+	}
+	for i := range wire.Position(rows) {
+		if by := kept.of(fmt.Sprint(int64(i))); by < i || by > i && i >= rows-ExpiredRowsPerGeneration {
+			t.Fatalf("the row that began at %d is said to have begun by %d", i, by)
+		}
+	}
+	if count := len(kept.newer) + len(kept.older); count != ExpiredRowsPerGeneration+1 {
+		t.Errorf("%d are kept", count)
 	}
 }

@@ -1,4 +1,4 @@
-package state
+package producers
 
 import (
 	"slices"
@@ -18,20 +18,12 @@ type doubts struct {
 	highestID   uint64                     // Summary.Forgotten, with what is planned.
 	planned     map[string]quota.Forgotten // By user: what this leader has planned to forget.
 	owesBound   bool                       // This leader has yet to plan a wire.BoundForgotten.
-	provisional inherited                  // Stands in until that is applied.
+	provisional Inherited                  // Stands in until that is applied.
 	displaced   displacedBatches
 }
 
-func newDoubts(s *State) doubts {
-	d := doubts{highestID: s.Forgotten, planned: make(map[string]quota.Forgotten), owesBound: s.awaitsBound()}
-	if d.owesBound {
-		d.provisional = s.boundAsOfNow(false)
-	}
-	return d
-}
-
 // addTo widens a bound for a row that is being forgotten.
-func (row *producer) addTo(f *quota.Forgotten, id uint64, now int64) {
+func (row *Row) addTo(f *quota.Forgotten, id uint64, now int64) {
 	if row.newest > now+wire.MaxTimeAhead {
 		f.MisdatedID = max(f.MisdatedID, id)
 		return
@@ -43,12 +35,12 @@ func (row *producer) addTo(f *quota.Forgotten, id uint64, now int64) {
 }
 
 // forgottenOf bounds all the forgotten batches that may be those of one of a user's producers.
-func (p *Planner) forgottenOf(user string, producerID uint64) quota.Forgotten {
-	accounts := &p.state.accounts
+func (p *Plan) forgottenOf(user string, producerID uint64) quota.Forgotten {
+	accounts := p.table.Accounts
 	forgotten := p.doubts.planned[user]
 	forgotten.Merge(accounts.List[quota.Anonymous].Forgotten)
-	if inherited := p.inherited(); producerID <= inherited.highestID {
-		forgotten.Merge(quota.Forgotten{Until: inherited.until})
+	if inherited := p.inherited(); producerID <= inherited.HighestID {
+		forgotten.Merge(quota.Forgotten{Until: inherited.Until})
 	}
 	if id, exists := accounts.ByUser[user]; exists {
 		forgotten.Merge(accounts.List[id].Forgotten)
@@ -66,19 +58,16 @@ func mayBeRedated(mark wire.Producer, shown wire.RetryHints) bool {
 	return mark.Epoch == 0 && mark.Sequence == 0 && !shown.KeepsTimes && !shown.KeepsNumbers
 }
 
-// vouchMinutes is how long a door's count of failures is believed. No row expires sooner: see PressedIdleDivisor.
-const vouchMinutes = 5
-
-// AgeInMinutes is the log's own time, by which rows expire.
-func (s *State) AgeInMinutes() wire.Sequence { return wire.Sequence(s.clock.Age / 60_000) }
+// VouchMinutes is how long a door's count of failures is believed. No row expires sooner: see PressedIdleDivisor.
+const VouchMinutes = 5
 
 // mayHaveExpiredSince reports whether a batch can have been saved and forgotten since the log had this age in minutes.
-func (p *Planner) mayHaveExpiredSince(age wire.Sequence) bool {
-	return p.state.AgeInMinutes() >= age+vouchMinutes
+func (p *Plan) mayHaveExpiredSince(age wire.Sequence) bool {
+	return p.table.Clock.Minutes() >= age+VouchMinutes
 }
 
 // believed is what the door has shown, less the counts of failures that do not vouch for this batch.
-func (p *Planner) believed(request *wire.AppendRequest, sender *producer) wire.RetryHints {
+func (p *Plan) believed(request *wire.AppendRequest, sender *Row) wire.RetryHints {
 	shown := request.RetryHints
 	if shown.Doubted == request.Digest {
 		shown.PastDoubts, shown.KeepsNumbers = false, false // To be sent again makes it no less doubtful.
@@ -89,7 +78,7 @@ func (p *Planner) believed(request *wire.AppendRequest, sender *producer) wire.R
 	if part := request.Batches[0]; shown.PastDoubts {
 		mark, _ := part.Batch.Producer()
 		// The same, where that batch has been forgotten too.
-		shown.PastDoubts = p.state.latestEpoch(producerKey(mark.ID, request.Owner, part.Stream)) <= shown.DoubtedSince
+		shown.PastDoubts = p.table.latestEpoch(Key(mark.ID, request.Owner, part.Stream)) <= shown.DoubtedSince
 	}
 	if p.mayHaveExpiredSince(shown.DoubtedAt) {
 		shown.PastDoubts = false // The request comes so late that a retry of it may have been saved and forgotten.
@@ -98,7 +87,7 @@ func (p *Planner) believed(request *wire.AppendRequest, sender *producer) wire.R
 }
 
 // screen returns the refusal of a batch that is in doubt, or nil if it is to be saved under whatever number it has.
-func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Result {
+func (p *Plan) screen(request *wire.AppendRequest, sender *Row) *wire.Result {
 	batch, user := request.Batches[0].Batch, request.Owner
 	mark, _ := batch.Producer()
 	shown := p.believed(request, sender)
@@ -106,7 +95,7 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 	if shown.Rebatches {
 		time = batch.FirstTime() // New records may have joined those that are saved.
 	}
-	mayBeSaved := time <= sender.newest || sender.hasUndatedBatch() && !p.inherited().rulesOut(time, p.state.clock.Date)
+	mayBeSaved := time <= sender.newest || sender.hasUndatedBatch() && !p.inherited().rulesOut(time, p.table.Clock.Date)
 	mayBeRedatedCopy := shown.MayRedate && sender.known() && !sender.wasHeard(shown)
 	if mayBeRedatedCopy && slices.Contains(sender.digests[:], request.Digest) {
 		mayBeSaved = true // Its date proves nothing.
@@ -136,7 +125,7 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 		// This batch is new, but a frozen node may have held it since before its producer raised its epoch and was forgotten. It would
 		// bring the old epoch back, and copies of renumbered batches could follow. A live client sends it again on a new connection.
 		result := wire.Refusal(wire.Busy, "the log does not know producer %d, and this connection is too old to begin it anew", mark.ID)
-		result.NoRow, result.Sequence = true, p.state.AgeInMinutes()
+		result.NoRow, result.Sequence = true, p.table.Clock.Minutes()
 		return &result
 	}
 	return nil
@@ -144,7 +133,7 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 
 // askToReadBack refuses a batch that would be saved if its date could be believed. The door compares it with what is in the log,
 // and sends it again if it is new.
-func askToReadBack(request *wire.AppendRequest, sender *producer) *wire.Result {
+func askToReadBack(request *wire.AppendRequest, sender *Row) *wire.Result {
 	result := wire.Refusal(wire.Unchecked, "this producer may have sent these records to %q before, with other times: "+
 		"they may be in the log or not, and nothing was added", request.Batches[0].Stream)
 	result.Offset = sender.end()

@@ -1,4 +1,4 @@
-package state
+package producers
 
 import (
 	"encoding/binary"
@@ -31,10 +31,10 @@ func lowBytes(data []byte, width int) uint64 {
 	return binary.LittleEndian.Uint64(data) & (1<<(8*uint(width)) - 1)
 }
 
-func (p *producer) appendTo(data []byte) []byte {
+func (p *Row) appendTo(data []byte) []byte {
 	var batches int
 	var counts, distances uint64
-	for ; batches < producerWindow && p.counts[batches] > 0; batches++ {
+	for ; batches < wire.ProducerWindow && p.counts[batches] > 0; batches++ {
 		counts |= uint64(p.counts[batches])
 		distances |= uint64(p.offsets[0] - p.offsets[batches])
 	}
@@ -47,11 +47,11 @@ func (p *producer) appendTo(data []byte) []byte {
 		row[0]++
 	}
 	le.PutUint16(row[2:], p.epoch)
-	le.PutUint32(row[4:], p.next)
-	le.PutUint32(row[8:], uint32(p.account))
+	le.PutUint32(row[4:], p.Next)
+	le.PutUint32(row[8:], uint32(p.Account))
 	le.PutUint64(row[12:], uint64(p.offsets[0]))
 	le.PutUint64(row[20:], uint64(p.opening))
-	le.PutUint64(row[producerHeadBytes-8:], uint64(p.usedAt)<<(64-8*usedAtBytes)) // The next overwrites its low bytes.
+	le.PutUint64(row[producerHeadBytes-8:], uint64(p.UsedAt)<<(64-8*usedAtBytes)) // The next overwrites its low bytes.
 	le.PutUint64(row[28:], uint64(p.newest))
 	row = row[producerHeadBytes:]
 	for i := range batches {
@@ -64,20 +64,20 @@ func (p *producer) appendTo(data []byte) []byte {
 }
 
 // decode returns the length of the row with which the data begins, or 0 if there is none.
-func (p *producer) decode(row []byte) (length int) {
+func (p *Row) decode(row []byte) (length int) {
 	if len(row) < producerHeadBytes {
 		return 0
 	}
 	batches, countWidth, distanceWidth := int(row[0]/2), int(row[1]&15), int(row[1]>>4)
 	length = producerHeadBytes + batches*(countWidth+distanceWidth+digestBytes)
-	if batches > producerWindow || countWidth > 4 || distanceWidth > 8 || length > len(row) {
+	if batches > wire.ProducerWindow || countWidth > 4 || distanceWidth > 8 || length > len(row) {
 		return 0
 	}
 	le := binary.LittleEndian
-	*p = producer{}
-	p.doubted, p.epoch, p.next, p.account = row[0]%2 == 1, le.Uint16(row[2:]), le.Uint32(row[4:]), quota.AccountID(le.Uint32(row[8:]))
+	*p = Row{}
+	p.doubted, p.epoch, p.Next, p.Account = row[0]%2 == 1, le.Uint16(row[2:]), le.Uint32(row[4:]), quota.AccountID(le.Uint32(row[8:]))
 	p.opening, p.newest = wire.Digest(le.Uint64(row[20:])), int64(le.Uint64(row[28:]))
-	p.usedAt = int64(le.Uint64(row[producerHeadBytes-8:])) >> (64 - 8*usedAtBytes)
+	p.UsedAt = int64(le.Uint64(row[producerHeadBytes-8:])) >> (64 - 8*usedAtBytes)
 	offset := wire.Offset(le.Uint64(row[12:]))
 	row = row[producerHeadBytes:]
 	for i := range batches {
@@ -89,7 +89,7 @@ func (p *producer) decode(row []byte) (length int) {
 	return length
 }
 
-func (p *producer) Fields(c *wire.Codec) {
+func (p *Row) Fields(c *wire.Codec) {
 	if !c.Decoding() {
 		c.Extend(p.appendTo)
 		return
@@ -100,10 +100,10 @@ func (p *producer) Fields(c *wire.Codec) {
 }
 
 // FieldsV3 decodes a row of versions 3 and 4.
-func (p *producer) fieldsV3(c *wire.Codec) {
+func (p *Row) fieldsV3(c *wire.Codec) {
 	p.fieldsV2(c)
-	wire.Uint(c, &p.account)
-	for i := 0; i < producerWindow && p.counts[i] != 0; i++ {
+	wire.Uint(c, &p.Account)
+	for i := 0; i < wire.ProducerWindow && p.counts[i] != 0; i++ {
 		p.digests[i].Fields(c)
 	}
 	p.opening.Fields(c)
@@ -112,16 +112,16 @@ func (p *producer) fieldsV3(c *wire.Codec) {
 }
 
 // FieldsV2 codes each offset as its distance from the newer one.
-func (p *producer) fieldsV2(c *wire.Codec) {
+func (p *Row) fieldsV2(c *wire.Codec) {
 	if c.Decoding() {
-		*p = producer{}
+		*p = Row{}
 	}
 	wire.Uint(c, &p.epoch)
-	wire.Uint(c, &p.next)
-	wire.Int(c, &p.usedAt)
+	wire.Uint(c, &p.Next)
+	wire.Int(c, &p.UsedAt)
 	wire.Uint(c, &p.counts[0])
 	wire.Uint(c, &p.offsets[0])
-	for i := 1; i < producerWindow; i++ {
+	for i := 1; i < wire.ProducerWindow; i++ {
 		if wire.Uint(c, &p.counts[i]); p.counts[i] == 0 {
 			return
 		}

@@ -1,4 +1,4 @@
-package state
+package producers
 
 import (
 	"strings"
@@ -15,7 +15,7 @@ type beginnings struct {
 }
 
 func (b *beginnings) add(key string, by wire.Position) {
-	if b.newer == nil || len(b.newer) == expiredRowsPerGeneration {
+	if b.newer == nil || len(b.newer) == ExpiredRowsPerGeneration {
 		b.newer, b.older = make(map[string]wire.Position), b.newer
 		b.olderBy, b.othersBy = b.newerBy, max(b.othersBy, b.olderBy)
 	}
@@ -34,9 +34,9 @@ func (b *beginnings) of(key string) wire.Position {
 
 // EndOfRowBegunBy returns where a producer's last batch ends, if its row was already there when the state's mark ended at a
 // position. Otherwise, or if that is not known, it returns 0.
-func (s *State) EndOfRowBegunBy(id uint64, owner, stream string, position wire.Position) wire.Offset {
-	key := producerKey(id, owner, stream)
-	if row := s.producers.Get(key); row != nil && s.beginnings.of(key) <= position {
+func (t *Table) EndOfRowBegunBy(id uint64, owner, stream string, position wire.Position) wire.Offset {
+	key := Key(id, owner, stream)
+	if row := t.Rows.Get(key); row != nil && t.beginnings.of(key) <= position {
 		return row.end()
 	}
 	return 0

@@ -1,12 +1,12 @@
-package state
+package producers
 
 import (
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
 
-// expiredRowsPerGeneration bounds the memory: between one and two generations are kept.
-const expiredRowsPerGeneration = 1 << 13
+// ExpiredRowsPerGeneration bounds the memory: between one and two generations are kept.
+const ExpiredRowsPerGeneration = 1 << 13
 
 // expiredRow is how far a forgotten row had come. Its producer may start the same epoch again at 0, as some do after a purge.
 // The new row then expects numbers that the old one had saved, and a late copy of an old batch would fit.
@@ -18,8 +18,8 @@ type expiredRow struct {
 }
 
 // expiredRowOf reaches back over half of all numbers. Any lower one may instead lie ahead, after a wrap.
-func expiredRowOf(row *producer) expiredRow {
-	return expiredRow{epoch: row.epoch, first: row.next - min(row.next, wire.SequenceMask/2), next: row.next, newest: row.newest}
+func expiredRowOf(row *Row) expiredRow {
+	return expiredRow{epoch: row.epoch, first: row.Next - min(row.Next, wire.SequenceMask/2), next: row.Next, newest: row.newest}
 }
 
 // covers reports whether the row can have saved this batch.
@@ -28,20 +28,20 @@ func (t expiredRow) covers(mark wire.Producer, maxTime int64) bool {
 	return mark.Epoch == t.epoch && isBehind && maxTime <= t.newest
 }
 
-// expiredRows has those of the rows that were forgotten last. They are in no snapshot, so replicas differ in them.
+// ExpiredRows has those of the rows that were forgotten last. They are in no snapshot, so replicas differ in them.
 // Only a leader's planning may read them, and never the applying of a frame.
-type expiredRows struct {
+type ExpiredRows struct {
 	newer, older map[string]expiredRow
 	// The highest producer IDs in each generation, and among the expired rows that were dropped or never seen.
 	newerID, olderID, missingID uint64
 }
 
-func (t *expiredRows) add(key string, row *producer) {
-	if t.newer == nil || len(t.newer) == expiredRowsPerGeneration {
+func (t *ExpiredRows) Add(key string, row *Row) {
+	if t.newer == nil || len(t.newer) == ExpiredRowsPerGeneration {
 		t.newer, t.older = make(map[string]expiredRow), t.newer
 		t.newerID, t.olderID, t.missingID = 0, t.newerID, max(t.missingID, t.olderID)
 	}
-	t.newerID = max(t.newerID, parseProducerKey(key).ID)
+	t.newerID = max(t.newerID, ParseKey(key).ID)
 	expired := expiredRowOf(row)
 	if earlier, found := t.newer[key]; found && earlier.epoch == expired.epoch {
 		// The producer has been forgotten before, perhaps when it had come further.
@@ -52,30 +52,30 @@ func (t *expiredRows) add(key string, row *producer) {
 }
 
 // mayRepeatForgottenRow is asked of a batch that its producer's present row expects.
-func (s *State) mayRepeatForgottenRow(k table.Key, mark wire.Producer, maxTime int64) bool {
+func (t *Table) mayRepeatForgottenRow(k table.Key, mark wire.Producer, maxTime int64) bool {
 	// The stored row is the old one for as long as its expiry is only planned.
-	var row producer
-	if s.readProducer(k, &row); expiredRowOf(&row).covers(mark, maxTime) {
+	var row Row
+	if t.Read(k, &row); expiredRowOf(&row).covers(mark, maxTime) {
 		return true
 	}
-	return s.expiredRows.newer[k.Name].covers(mark, maxTime) || s.expiredRows.older[k.Name].covers(mark, maxTime)
+	return t.Expired.newer[k.Name].covers(mark, maxTime) || t.Expired.older[k.Name].covers(mark, maxTime)
 }
 
 // latestEpoch is the highest in which a producer is known to have had a batch saved, in its stored row or an expired one.
-func (s *State) latestEpoch(key string) uint16 {
-	var row producer
-	s.readProducer(table.KeyOf(key), &row)
-	return max(row.epoch, s.expiredRows.newer[key].epoch, s.expiredRows.older[key].epoch)
+func (t *Table) latestEpoch(key string) uint16 {
+	var row Row
+	t.Read(table.KeyOf(key), &row)
+	return max(row.epoch, t.Expired.newer[key].epoch, t.Expired.older[key].epoch)
 }
 
 // mayRepeatMissingRow reports whether a batch can have been saved in a forgotten row that is not among the expired ones.
-func (p *Planner) mayRepeatMissingRow(user string, id uint64, stream string, maxTime int64) bool {
-	return id <= p.state.expiredRows.missingID && (p.forgottenOf(user, id).MayInclude(id, maxTime) || p.mayBePostdated(id, stream, maxTime))
+func (p *Plan) mayRepeatMissingRow(user string, id uint64, stream string, maxTime int64) bool {
+	return id <= p.table.Expired.missingID && (p.forgottenOf(user, id).MayInclude(id, maxTime) || p.mayBePostdated(id, stream, maxTime))
 }
 
 // askForSighting stands in for an expired row that may be missing. It puts off a batch that the producer's present row expects, if a
 // forgotten row can have saved it, until the door shows that the client sent it after the present row began. Else it returns nil.
-func (p *Planner) askForSighting(request *wire.AppendRequest, sender *producer) *wire.Result {
+func (p *Plan) askForSighting(request *wire.AppendRequest, sender *Row) *wire.Result {
 	part := request.Batches[0]
 	mark, _ := part.Batch.Producer()
 	shown := &request.RetryHints
@@ -91,7 +91,7 @@ func (p *Planner) askForSighting(request *wire.AppendRequest, sender *producer) 
 }
 
 // hasBatchEndingAt looks in the window, which reaches back to the last batch that a client with a full pipeline has had answered.
-func (p *producer) hasBatchEndingAt(end wire.Offset) bool {
+func (p *Row) hasBatchEndingAt(end wire.Offset) bool {
 	for i, count := range p.counts {
 		if count > 0 && p.offsets[i]+wire.Offset(count) == end {
 			return true

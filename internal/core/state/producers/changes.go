@@ -1,4 +1,4 @@
-package state
+package producers
 
 import (
 	"tideline/internal/core/state/quota"
@@ -6,8 +6,8 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// plannedProducers is the rows that a planner has changed, as they will be, until the state has applied those changes.
-type plannedProducers struct {
+// changes is the rows that a planner has changed, as they will be, until the state has applied those changes.
+type changes struct {
 	// buckets has each row's latest change, by the hash that its key came with. A Go map would hash and compare the key three more times.
 	buckets        []*producerChange
 	count          int
@@ -20,7 +20,7 @@ type producerChange struct {
 	key      table.Key
 	sibling  *producerChange // In its bucket.
 	isLatest bool
-	row      producer
+	row      Row
 	// It has been applied once this command is settled. If that is nil, it has once the state has the entry at this index.
 	command wire.Command
 	index   wire.Index
@@ -30,16 +30,16 @@ type producerChange struct {
 	next     *producerChange
 }
 
-func newPlannedProducers() plannedProducers {
-	return plannedProducers{buckets: make([]*producerChange, 4)}
+func newChanges() changes {
+	return changes{buckets: make([]*producerChange, 4)}
 }
 
-func (p *plannedProducers) bucket(k table.Key) **producerChange {
+func (p *changes) bucket(k table.Key) **producerChange {
 	return &p.buckets[int(k.Tag())&(len(p.buckets)-1)]
 }
 
 // link points to a row's latest change, or to the nil that ends its bucket.
-func (p *plannedProducers) link(k table.Key) **producerChange {
+func (p *changes) link(k table.Key) **producerChange {
 	link := p.bucket(k)
 	for *link != nil && ((*link).key.Hash != k.Hash || (*link).key.Name != k.Name) {
 		link = &(*link).sibling
@@ -47,13 +47,13 @@ func (p *plannedProducers) link(k table.Key) **producerChange {
 	return link
 }
 
-func (p *plannedProducers) insert(change *producerChange) {
+func (p *changes) insert(change *producerChange) {
 	bucket := p.bucket(change.key)
 	*bucket, change.sibling, change.isLatest = change, *bucket, true
 	p.count++
 }
 
-func (p *plannedProducers) remove(k table.Key) {
+func (p *changes) remove(k table.Key) {
 	if link := p.link(k); *link != nil {
 		change := *link
 		*link, change.isLatest = change.sibling, false
@@ -61,7 +61,7 @@ func (p *plannedProducers) remove(k table.Key) {
 	}
 }
 
-func (p *plannedProducers) grow() {
+func (p *changes) grow() {
 	p.buckets, p.count = make([]*producerChange, 2*len(p.buckets)), 0
 	for change := p.oldest; change != nil; change = change.next {
 		if change.isLatest {
@@ -71,7 +71,7 @@ func (p *plannedProducers) grow() {
 }
 
 // add returns the change, for the caller to say what makes it.
-func (p *plannedProducers) add(k table.Key, row *producer) *producerChange {
+func (p *changes) add(k table.Key, row *Row) *producerChange {
 	if p.remove(k); 4*p.count >= len(p.buckets) {
 		p.grow()
 	}
@@ -92,16 +92,16 @@ func (p *plannedProducers) add(k table.Key, row *producer) *producerChange {
 }
 
 // producer reads a row as it will be. It is zero if there will be none.
-func (p *Planner) producer(k table.Key, row *producer) {
-	if change := *p.producers.link(k); change != nil {
+func (p *Plan) producer(k table.Key, row *Row) {
+	if change := *p.changes.link(k); change != nil {
 		*row = change.row
 	} else {
-		p.state.readProducer(k, row)
+		p.table.Read(k, row)
 	}
 }
 
 // settle drops the changes that the state has, as of a command that it has applied.
-func (p *plannedProducers) settle(command wire.Command, applied wire.Index, reserved *quota.Budget) {
+func (p *changes) settle(command wire.Command, applied wire.Index, reserved *quota.Budget) {
 	for change := p.oldest; change != nil; change = p.oldest {
 		if change.command != command && (change.command != nil || change.index >= applied) {
 			return
@@ -110,7 +110,7 @@ func (p *plannedProducers) settle(command wire.Command, applied wire.Index, rese
 			p.remove(change.key)
 		}
 		if change.reserves {
-			reserved.Count(quota.Reservation{User: change.user}, producerCharge(change.key.Name).Negated())
+			reserved.Count(quota.Reservation{User: change.user}, Charge(change.key.Name).Negated())
 		}
 		change.key, change.command, change.reserves = table.Key{}, nil, false
 		p.oldest, change.next, p.spare = change.next, p.spare, change

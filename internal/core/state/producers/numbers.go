@@ -1,4 +1,4 @@
-package state
+package producers
 
 import (
 	"slices"
@@ -11,8 +11,8 @@ import (
 
 // batchesSince is how many of the window's batches have this number or later ones, or 0 if none has this one.
 // isFirst says that it is the first number of its batch.
-func (p *producer) batchesSince(sequence uint32) (batches int, isFirst bool) {
-	behind, distance := (p.next-sequence)&wire.SequenceMask, uint32(0)
+func (p *Row) batchesSince(sequence uint32) (batches int, isFirst bool) {
+	behind, distance := (p.Next-sequence)&wire.SequenceMask, uint32(0)
 	for i, count := range p.counts {
 		if distance += count; behind > 0 && distance >= behind {
 			return i + 1, distance == behind
@@ -22,10 +22,10 @@ func (p *producer) batchesSince(sequence uint32) (batches int, isFirst bool) {
 }
 
 // cutWindowAt keeps only batches that lead up to this number, since their own are known by counting back from the next.
-func (p *producer) cutWindowAt(sequence uint32) {
+func (p *Row) cutWindowAt(sequence uint32) {
 	batches, isFirst := p.batchesSince(sequence)
 	if !isFirst {
-		batches = producerWindow
+		batches = wire.ProducerWindow
 	}
 	clear(p.counts[copy(p.counts[:], p.counts[batches:]):])
 	clear(p.offsets[copy(p.offsets[:], p.offsets[batches:]):])
@@ -34,7 +34,7 @@ func (p *producer) cutWindowAt(sequence uint32) {
 
 // mayReuse reports whether to save a batch under a number in the window. The date rules out a late copy of a batch that the client
 // gave up on. One that has raised its epoch may have rebuilt the saved batch with more records or fewer.
-func (p *producer) mayReuse(mark wire.Producer, request *wire.AppendRequest) bool {
+func (p *Row) mayReuse(mark wire.Producer, request *wire.AppendRequest) bool {
 	shown := request.RetryHints
 	if !shown.ReusesNumbers || mark.Epoch != 0 || p.epoch != 0 || shown.KeepsTimes && !p.isLatest(mark) {
 		return false
@@ -44,16 +44,16 @@ func (p *producer) mayReuse(mark wire.Producer, request *wire.AppendRequest) boo
 }
 
 // maySkipTo reports whether all that lies between the last batch saved and this one was refused and given up.
-func (p *producer) maySkipTo(mark wire.Producer, shown wire.RetryHints) bool {
-	return p.isAhead(mark) && mark.Sequence == p.next+shown.Skipped
+func (p *Row) maySkipTo(mark wire.Producer, shown wire.RetryHints) bool {
+	return p.isAhead(mark) && mark.Sequence == p.Next+shown.Skipped
 }
 
-func (p *producer) isAhead(mark wire.Producer) bool {
-	return mark.Epoch == 0 && p.epoch == 0 && (p.next-mark.Sequence)&wire.SequenceMask > wire.SequenceMask/2
+func (p *Row) isAhead(mark wire.Producer) bool {
+	return mark.Epoch == 0 && p.epoch == 0 && (p.Next-mark.Sequence)&wire.SequenceMask > wire.SequenceMask/2
 }
 
 // mayTakeOutOfTurn is as much of mayReuse and maySkipTo as a frame shows.
-func (p *producer) mayTakeOutOfTurn(batch *produced) bool {
+func (p *Row) mayTakeOutOfTurn(batch *Batch) bool {
 	batches, _ := p.batchesSince(batch.mark.Sequence)
 	return p.isAhead(batch.mark) || batch.mark.Epoch == p.epoch && batches > 0 && batch.maxTime > p.newest
 }
