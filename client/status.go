@@ -37,6 +37,10 @@ type ReplicaStatus struct {
 	Absent       []int // The voters that it is not in touch with.
 	Wait         *Wait // Why it has no leader, if it knows.
 
+	Release      string // Of its program, such as "0.2.0".
+	NewestFormat int    // The newest that this release knows.
+	Format       int    // The cluster's, as far as it knows. See Status.Formats.
+
 	Entries uint64 // How many committed entries it knows of.
 	Streams uint64
 	Clients uint64
@@ -101,7 +105,7 @@ func replicaStatusOf(s *wire.Status) *ReplicaStatus {
 		MissingBytes: s.MissingBytes, FirstLocal: uint64(s.FirstLocal), Archived: uint64(s.Archived),
 		DiskFull: s.DiskFull, DiskRationed: s.DiskRationed, Formatting: s.Formatting, Unconfirmed: s.Unconfirmed, UsersDigest: s.UsersDigest,
 		AnchorSharesDevice: s.AnchorSharesDevice, NoMemoryMark: s.NoMemoryMark, relayDisks: s.RelayDisks, held: s.Held,
-		relayRoll: s.RelayRoll,
+		relayRoll: s.RelayRoll, Release: s.Release.Name, NewestFormat: int(s.Release.Newest), Format: int(s.Format),
 	}
 	status.Members, status.Relays, status.Source = membersOf(s.Members), membersOf(s.Relays), int(s.Source)
 	status.Population, status.Zone, status.Depth, status.Lag = int(s.Population), s.Zone, int(s.Depth), s.Lag
@@ -143,6 +147,8 @@ type Node struct {
 	Member
 	Status *ReplicaStatus // Nil if it did not answer.
 	Err    error          // Why not.
+	// Release is that of its Status.
+	Release string
 }
 
 // Status asks every replica and relay about itself, and gives each a second to answer. It fails only if none does that
@@ -172,6 +178,11 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	}
 	if status.Leader == 0 {
 		c.addNamedRelays(ctx, &status)
+	}
+	for i, node := range status.Nodes {
+		if node.Status != nil {
+			status.Nodes[i].Release = node.Status.Release
+		}
 	}
 	slices.SortFunc(status.Nodes, func(a, b Node) int { return a.ID - b.ID })
 	status.Wait = status.clusterWait()

@@ -70,7 +70,7 @@ func TestBadMessagesAreExplainedAndHarmNobody(t *testing.T) {
 		"large nonsense":   {slices.Concat(hello, framed(1<<20, bytes.Repeat([]byte{8}, 1<<20))), wire.Invalid},
 		"no hello":         {wire.Encode(nil, &wire.Ping{ID: 1}), wire.Invalid},
 		"a forged vote":    {wire.Encode(slices.Clone(hello), &wire.Envelope{Body: new(wire.VoteResponse)}), wire.Invalid},
-		"a later version":  {wire.Encode(nil, &wire.Hello{Version: 99}), wire.WrongVersion},
+		"an early version": {wire.Encode(nil, &wire.Hello{Version: wire.FirstProtocolVersion - 1}), wire.WrongVersion},
 	} {
 		for _, node := range load.Nodes() {
 			last, err := lastWords(send(t, node.Config.Addr, example.bytes))

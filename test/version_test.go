@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 )
 
@@ -22,7 +21,7 @@ func TestADirectoryFromANewerVersionIsRefusedAndLeftAlone(t *testing.T) {
 	const checksumAt, versionAt, lengthAt = 8, 12, 16
 	for block := range slices.Chunk(manifest, wire.BlockBytes) {
 		length := binary.LittleEndian.Uint32(block[lengthAt:])
-		binary.LittleEndian.PutUint32(block[versionAt:], store.Version+1)
+		binary.LittleEndian.PutUint32(block[versionAt:], uint32(wire.NewestFormat)+1)
 		binary.LittleEndian.PutUint32(block[checksumAt:], wire.Checksum(block[versionAt:length]))
 	}
 	must(t, os.WriteFile(path, manifest, 0o600))

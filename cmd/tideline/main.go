@@ -52,6 +52,7 @@ func newRootCommand() *cobra.Command {
 		newMemberCommand(),
 		newResumeCommand(),
 		newRestartCommand(),
+		newUpgradeCommand(),
 		newDevCommand(),
 		newInitCommand(),
 		newAddHostCommand(),

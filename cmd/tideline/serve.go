@@ -32,6 +32,7 @@ func newServeCommand() *cobra.Command {
 		if settings.HasOldDefault {
 			log.Warn(config.OldDefaultAdvice)
 		}
+		settings.Release = releaseName()
 		return classifyHalt(host.Serve(command.Context(), settings, log))
 	})
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -61,7 +62,7 @@ func printStatus(output io.Writer, status client.Status) error {
 	}
 	fmt.Fprintf(output, "cluster %s, %s\n\n", status.Cluster, leader)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "ID\tADDRESS\tROLE\tDISK\tTERM\tENTRIES\tFREE\tNOTES")
+	fmt.Fprintln(table, "ID\tADDRESS\tROLE\tDISK\tTERM\tENTRIES\tFREE\tRELEASE\tNOTES")
 	for _, node := range status.Nodes {
 		if s := node.Status; s != nil {
 			disk, entries, free := s.Standing, fmt.Sprint(s.Entries), "-"
@@ -71,11 +72,12 @@ func printStatus(output io.Writer, status client.Status) error {
 			if wire.NodeID(node.ID).IsGateway() {
 				disk, entries = "-", "-"
 			}
-			fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%s\t%s\t%s\n", node.ID, node.Addr, s.Role, disk, s.Term, entries, free, notesOn(node, status))
+			fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\n",
+				node.ID, node.Addr, s.Role, disk, s.Term, entries, free, cmp.Or(node.Release, "-"), notesOn(node, status))
 		} else if errors.Is(node.Err, client.ErrRelayAvoided) {
-			fmt.Fprintf(table, "%d\t%s\t%s\t-\t-\t-\t-\tnot asked: --relays shows it the password\n", node.ID, node.Addr, wire.Relay)
+			fmt.Fprintf(table, "%d\t%s\t%s\t-\t-\t-\t-\t-\tnot asked: --relays shows it the password\n", node.ID, node.Addr, wire.Relay)
 		} else {
-			fmt.Fprintf(table, "%d\t%s\t%s\t-\t-\t-\t-\t\n", node.ID, node.Addr, unreachable)
+			fmt.Fprintf(table, "%d\t%s\t%s\t-\t-\t-\t-\t%s\t\n", node.ID, node.Addr, unreachable, cmp.Or(node.Release, "-"))
 		}
 	}
 	if err := table.Flush(); err != nil {
@@ -84,6 +86,7 @@ func printStatus(output io.Writer, status client.Status) error {
 	if warning := placementOf(status); warning != "" {
 		fmt.Fprintf(output, "\n%s\n", warning)
 	}
+	printUpgrade(output, status)
 	printArchive(output, status)
 	return printSharedAnchors(output, status)
 }
@@ -188,6 +191,7 @@ type statusJSON struct {
 	Cluster string     `json:"cluster"`
 	Log     string     `json:"log"`
 	Leader  int        `json:"leader"`
+	Format  int        `json:"format"`
 	Nodes   []nodeJSON `json:"nodes"`
 	Waiting *waitJSON  `json:"waiting,omitempty"`
 
@@ -210,19 +214,21 @@ func waitAsJSON(wait *client.Wait) *waitJSON {
 }
 
 type nodeJSON struct {
-	ID    int    `json:"id"`
-	Role  string `json:"role"`
-	Addr  string `json:"addr"`
-	Peer  string `json:"peer"`
-	Kafka string `json:"kafka"`
-	HTTP  string `json:"http"`
-	Voter bool   `json:"voter"`
-	Error string `json:"error,omitempty"`
+	ID      int    `json:"id"`
+	Role    string `json:"role"`
+	Addr    string `json:"addr"`
+	Peer    string `json:"peer"`
+	Kafka   string `json:"kafka"`
+	HTTP    string `json:"http"`
+	Voter   bool   `json:"voter"`
+	Release string `json:"release,omitempty"`
+	Error   string `json:"error,omitempty"`
 	*reportJSON
 }
 
 // reportJSON is left out for a replica that did not answer.
 type reportJSON struct {
+	NewestFormat int     `json:"newest_format"`
 	Standing     string  `json:"standing"`
 	Term         uint64  `json:"term"`
 	Leader       int     `json:"leader"`
@@ -258,11 +264,12 @@ type roomJSON struct {
 
 func statusAsJSON(status client.Status) statusJSON {
 	object := statusJSON{Cluster: status.Cluster, Log: status.Log, Leader: status.Leader, Nodes: []nodeJSON{}, Waiting: waitAsJSON(status.Wait)}
+	object.Format, _ = status.Formats()
 	object.Archive, object.Placement = status.Archive, placementOf(status)
 	for _, node := range status.Nodes {
 		row := nodeJSON{
 			ID: node.ID, Role: unreachable, Addr: node.Addr, Peer: node.Peer, Kafka: node.Kafka, HTTP: node.HTTP,
-			Voter: !node.Learner && !isRelay(node),
+			Voter: !node.Learner && !isRelay(node), Release: node.Release,
 		}
 		if s := node.Status; s != nil {
 			row.Role, row.reportJSON = s.Role, &reportJSON{
@@ -270,7 +277,7 @@ func statusAsJSON(status client.Status) statusJSON {
 				Clients: s.Clients, MissingBytes: s.MissingBytes, FirstLocal: s.FirstLocal, Archived: s.Archived,
 				DiskFull: s.DiskFull, DiskRationed: s.DiskRationed, Unconfirmed: s.Unconfirmed, Source: s.Source, UsersDigest: s.UsersDigest,
 				SharedAnchor: s.AnchorSharesDevice, NoMemoryMark: s.NoMemoryMark, Absent: s.Absent, Waiting: waitAsJSON(s.Wait),
-				ArchiveStall: s.Archive.Stall, Depth: s.Depth, LagIsUnknown: s.LagIsUnknown, Zone: s.Zone,
+				ArchiveStall: s.Archive.Stall, Depth: s.Depth, LagIsUnknown: s.LagIsUnknown, Zone: s.Zone, NewestFormat: s.NewestFormat,
 			}
 			if s.Room.IsMeasured {
 				row.Room = &roomJSON{s.Room.FreeBytes, s.Room.LastsSeconds, s.Room.IsLow}

@@ -20,16 +20,18 @@ var version string
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "version",
-		Short:   "Print the version of this program and of its protocol",
+		Short:   "Print the version of this program, the formats that it writes, and its clients' protocol",
 		Example: "  tideline version",
 		Args:    cobra.NoArgs,
 		Run:     func(command *cobra.Command, _ []string) { fmt.Fprintln(command.OutOrStdout(), describeVersion()) },
 	}
 }
 
+func releaseName() string { return strings.TrimSpace(version) }
+
 func describeVersion() string {
-	return fmt.Sprintf("tideline %s%s, protocol %d, %s %s/%s",
-		strings.TrimSpace(version), describeCommit(), wire.ProtocolVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("tideline %s%s, %s, protocol %d, %s %s/%s",
+		releaseName(), describeCommit(), describeFormats(), wire.ProtocolVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
 // describeCommit is empty unless the program was built in a checkout.

@@ -124,7 +124,7 @@ func TestNativeDoorEnforcesRights(t *testing.T) {
 		&wire.CatalogRequest{ID: 1, Group: "b.group"},
 		&wire.TopicRequest{Action: wire.DeleteTopic, Name: "a.1"},
 		&wire.Envelope{From: 2, To: 1, Body: new(wire.PeerStatus)},
-		&wire.PeerHello{Version: wire.ProtocolVersion, From: 2, To: 1},
+		&wire.PeerHello{Version: wire.PeerProtocolVersion, From: 2, To: 1},
 	} {
 		if result := c.ask("alice", request); result.Code != wire.Denied {
 			t.Errorf("%T: got %+v", request, result)

@@ -61,7 +61,7 @@ func TestTheAuthorityIsReplacedWithoutARestart(t *testing.T) {
 			return err == nil && connection.Close() == nil
 		}
 	}
-	claim := &wire.PeerHello{Version: wire.ProtocolVersion, Cluster: next.ID, From: 2, To: 1, Lane: wire.BulkLane}
+	claim := &wire.PeerHello{Version: wire.PeerProtocolVersion, Cluster: next.ID, From: 2, To: 1, Lane: wire.BulkLane}
 	stolenGets := func() string {
 		return c.dial(c.Node(1).Config.Peer, socket.Credentials{TLS: stolen}, claim, new(wire.Ping)).result().Detail
 	}

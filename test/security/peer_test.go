@@ -26,7 +26,7 @@ import (
 func TestPeerPortTurnsAwayAllButTheReplicaItself(t *testing.T) {
 	c := startCluster(t)
 	const letIn = "only envelopes from replica 2"
-	claim := &wire.PeerHello{Version: wire.ProtocolVersion, Cluster: c.files().ID, From: 2, To: 1, Lane: wire.BulkLane}
+	claim := &wire.PeerHello{Version: wire.PeerProtocolVersion, Cluster: c.files().ID, From: 2, To: 1, Lane: wire.BulkLane}
 	sibling := c.files()
 	sibling.ID++
 	for who, example := range map[string]struct {
@@ -116,7 +116,7 @@ func TestARelayServesUsersAndCannotPassForAReplica(t *testing.T) {
 	localtest.Get(localtest.Get(alice.Open(c.ctx, query))(t).Next(c.ctx))(t)
 	c.expect("another user's read at the relay", errorOf(c.as("bob", "").Open(c.ctx, query)), client.ErrDenied)
 
-	claim := &wire.PeerHello{Version: wire.ProtocolVersion, Cluster: c.files().ID, From: 2, To: 1}
+	claim := &wire.PeerHello{Version: wire.PeerProtocolVersion, Cluster: c.files().ID, From: 2, To: 1}
 	result := c.dial(c.Node(1).Config.Peer, socket.Credentials{TLS: c.presenting(relay.Config)}, claim).result()
 	if result.Code != wire.Unauthenticated {
 		t.Errorf("a relay that claims to be replica 2 got %+v", result)
@@ -273,7 +273,7 @@ func TestARemovedReplicasKeyOpensNothing(t *testing.T) {
 	localtest.Must(t, c.as("admin", "").RemoveMember(c.ctx, 3))
 	c.eventually("the HTTP door turns the key away", func() bool { return status() == http.StatusUnauthorized })
 
-	hello := &wire.PeerHello{Version: wire.ProtocolVersion, Cluster: c.files().ID, From: 3, To: 1, Lane: wire.CopyLane}
+	hello := &wire.PeerHello{Version: wire.PeerProtocolVersion, Cluster: c.files().ID, From: 3, To: 1, Lane: wire.CopyLane}
 	envelope := &wire.Envelope{From: 3, FromIncarnation: 1, To: 1, Body: new(wire.PeerStatus)}
 	result := c.dial(c.Node(1).Config.Peer, socket.Credentials{TLS: c.presenting(removed.Config)}, hello, envelope).result()
 	if result.Code != wire.Denied {

@@ -112,7 +112,7 @@ func (r *Rights) lacksToWrite(user string, write wire.Write) string {
 		if request.Change.Imports != 0 {
 			return "speak for a replica's file of users"
 		}
-	case *wire.HandoverRequest, *wire.MemberRequest, *wire.GiveUpRequest:
+	case *wire.HandoverRequest, *wire.MemberRequest, *wire.GiveUpRequest, *wire.FinalizeRequest:
 		if !r.Admin.CoverEverything() {
 			return "administer the cluster"
 		}

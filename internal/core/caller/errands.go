@@ -56,6 +56,8 @@ func (c *Caller) copyErrand(call *Call) wire.Write {
 		return new(*request)
 	case *wire.UsersRequest:
 		return new(*request)
+	case *wire.FinalizeRequest:
+		return new(*request)
 	case *wire.GiveUpRequest:
 		return new(*request)
 	case *wire.MemberRequest:

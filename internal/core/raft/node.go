@@ -18,6 +18,7 @@ type Config struct {
 	ID             wire.NodeID
 	Incarnation    wire.Incarnation
 	Disk           wire.DiskID
+	Release        wire.Release
 	Seeds          []wire.NodeID
 	StrictRecovery bool
 	Tree           relay.Config
@@ -146,6 +147,7 @@ func New(config Config, hard HardState, sightings []wire.Sighting, log *Log, sto
 	n.judge = judge{Node: n, monitor: health.NewMonitor(config.LoadBytes)}
 	n.defences = newDefences(n, sightings)
 	config.Tree.Self.ID, config.Tree.Seeds, config.Tree.WindowBytes = config.ID, config.Seeds, config.WindowBytes
+	config.Tree.Newest = config.Release.Newest
 	n.tree = relay.New(config.Tree, treeHost{n}, &n.timers, board, random)
 	config.Legacy.passTo(n)
 	if n.becomeFollower(); config.ID.IsRelay() {

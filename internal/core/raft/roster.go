@@ -218,7 +218,7 @@ func (r *Roster) statusFor(p *peer) *wire.PeerStatus {
 	}
 	peerStatus.Served = diagnosis{r.Node}.isServed()
 	peerStatus.Removed = r.Removed()
-	peerStatus.Moved = r.moved()
+	peerStatus.Moved, peerStatus.Release = r.moved(), r.config.Release
 	peerStatus.Zone, peerStatus.Relays = r.tree.Zone(), r.tree.ToTell(p.peerStatusesSent, p.standing != wire.Proven)
 	if r.judge.distrustsLeader() {
 		peerStatus.Distrusts = r.hard.Term
@@ -276,6 +276,17 @@ func (r *Roster) InTouch() []wire.NodeID {
 		}
 	}
 	return ids
+}
+
+// ReleaseOf is what a replica runs, or zero if it is not in touch.
+func (r *Roster) ReleaseOf(id wire.NodeID) wire.Release {
+	if id == r.config.ID {
+		return r.config.Release
+	}
+	if p := r.find(id); p != nil && r.inTouch(p) {
+		return p.peerStatus.Release
+	}
+	return wire.Release{}
 }
 
 // LapsedWithin lists the replicas that are not in touch, but were heard within a period.

@@ -6,10 +6,11 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// toldDisks is the last that a visitor said of its disks while this node answered for them.
+// toldDisks is the last that a visitor said of its disks and releases while this node answered for them.
 type toldDisks struct {
 	wire.RelayDisks
-	at time.Duration
+	laggard wire.Laggard
+	at      time.Duration
 }
 
 // SetDisk says what this relay has on its own disk.
@@ -22,7 +23,7 @@ func (t *Tree) OwnDisk() wire.RelayDisks { return t.ownDisk }
 // each other's word would pass an old one round for ever. The last word of one that moves on lasts until its new source has told it.
 func (t *Tree) hearDisks(v *visitor) {
 	if t.uplink == nil || v.Source == t.id() || v.Source == 0 {
-		v.told = toldDisks{v.Disks, t.now}
+		v.told = toldDisks{v.Disks, v.Laggard, t.now}
 		v.told.Held = wire.NewHeld(v.Disks.Held.Span, v.Disks.Held.Gaps)
 	}
 }
@@ -42,3 +43,19 @@ func (t *Tree) Disks() wire.RelayDisks {
 	}
 	return sum
 }
+
+// Laggard has the oldest release among a relay and those below it, or on a replica, among all that it has lately heard of.
+func (t *Tree) Laggard() (oldest wire.Laggard) {
+	if t.uplink != nil {
+		oldest = wire.Laggard{Node: t.id(), Newest: t.config.Newest}
+	}
+	for _, v := range t.visitors {
+		if t.now-v.told.at <= t.visitorLife() {
+			oldest = oldest.With(v.told.laggard)
+		}
+	}
+	return oldest
+}
+
+// HasBeenToured reports whether this run is old enough to have been visited by every node at the top of the tree.
+func (t *Tree) HasBeenToured() bool { return t.now > 2*t.tourPause() }

@@ -15,6 +15,8 @@ import (
 type Config struct {
 	Self wire.Member // Of a replica, only the ID is needed.
 	Zone string
+	// Newest is the newest format that the node's release knows.
+	Newest wire.Format
 	// Follow is the source that a relay prefers, if any. Seeds are replicas to call on, beside the members that it knows.
 	Follow wire.NodeID
 	Seeds  []wire.NodeID

@@ -272,7 +272,7 @@ func (u *Uplink) visitTo(p *prospect, taken wire.Tip, touring bool) *wire.Visit 
 		Self: t.config.Self, Zone: t.config.Zone, SentAt: t.now, Taken: taken, Proof: t.host.CommitProof(),
 		Source: u.Source(), Attempt: u.attempt, Pinned: p.ID == t.config.Follow, Distant: u.isDistant(p),
 		Seeking: p == u.lead || p == u.source || !u.fit(u.source), Urgent: admitted || t.now-u.contentAt > newcomersPatience,
-		Reading: admitted && u.Leader() != 0, Subtree: wire.Subtree{Nodes: 1}, Disks: t.Disks(),
+		Reading: admitted && u.Leader() != 0, Subtree: wire.Subtree{Nodes: 1}, Disks: t.Disks(), Laggard: t.Laggard(),
 	}
 	if visit.Reading {
 		visit.Subtree.Reading, visit.Subtree.Readers = 1, uint32(u.conditions.Readers)

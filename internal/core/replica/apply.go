@@ -95,7 +95,7 @@ func (r *Replica) catchUp() { r.apply(math.MaxInt) }
 
 // applyAll applies all that is committed, however long that takes.
 func (r *Replica) applyAll() {
-	for r.lags() {
+	for r.lags() && r.halt == nil {
 		r.catchUp()
 		if r.state.IsHalfApplied() {
 			r.applySlice(math.MaxInt)
@@ -106,7 +106,7 @@ func (r *Replica) applyAll() {
 func (r *Replica) apply(bytes int) {
 	r.reclaim()
 	r.state.Spending.FileBytes = int(r.store.Room().FileBytes)
-	for bytes > 0 && r.lags() && !r.state.IsHalfApplied() {
+	for bytes > 0 && r.lags() && !r.state.IsHalfApplied() && r.halt == nil {
 		frame := r.node.Log().FrameAt(r.state.LogID.End)
 		bytes -= frame.SlotBytes()
 		r.state.BeginApplying(frame, r.wideBatches(), r.feed.Grew)
@@ -119,6 +119,9 @@ func (r *Replica) apply(bytes int) {
 }
 
 func (r *Replica) finishFrame(frame wire.Frame) {
+	if err := r.formats.follow(); err != nil {
+		r.halt = err // The frames behind this one may not even parse.
+	}
 	r.diskShare.refundDropped()
 	r.upkeep.Applied(frame)
 	r.feed.Applied(frame)

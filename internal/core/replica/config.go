@@ -14,6 +14,8 @@ import (
 type Config struct {
 	Cluster wire.ClusterID
 	Node    wire.NodeID
+	// Release is the program. Only the simulator, which also plays the release before, gives it a Newest other than 0.
+	Release wire.Release
 	// Seeds are replicas to call on while the directory holds no membership. They confer no votes.
 	Seeds []wire.NodeID
 	// Self is how the node is found. Follow is the source that a relay prefers: a replica, an earlier relay, or 0.

@@ -66,6 +66,8 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 		decision = decideUsers(r, request, hasRoom, frameBytes)
 	case *wire.MemberRequest:
 		decision = r.changeMembers(request)
+	case *wire.FinalizeRequest:
+		decision = r.formats.finalize(request.Format)
 	case *wire.GiveUpRequest:
 		decision = r.giveUp(request.Span)
 	case *wire.HandoverRequest:

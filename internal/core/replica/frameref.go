@@ -64,6 +64,7 @@ func (r *Replica) emit() []*wire.Envelope {
 	clear(r.router.results.byProxy)
 	envelopes := r.node.Emit()
 	for _, envelope := range envelopes {
+		r.formats.stamp(envelope)
 		if r.copies.mayReferTo(envelope) {
 			r.compressor.Compress(envelope)
 		}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
@@ -49,9 +50,11 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	if config.Anchor != nil && config.MemoryMark.raise(*config.Anchor).Removed {
 		return nil, ErrRemoved
 	}
+	config.Release.Newest = cmp.Or(config.Release.Newest, wire.NewestFormat)
 	r := &Replica{parts: parts{config: config, state: state.New(wire.Membership{})}, sessions: make(map[Connection]*session)}
 	r.exposures.bySession = make(map[Connection]*state.Exposure)
 	r.router, r.diskShare, r.users = router{parts: &r.parts, owner: r}, diskShare{parts: &r.parts}, newUserFeed(&r.parts)
+	r.formats.parts = &r.parts
 	if config.Cluster.IsRehearsal() {
 		r.jobs.ConfineTo(config.Cluster)
 	}
@@ -96,7 +99,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		AnchorIsArchived: config.AnchorIsArchived, WasLoaded: manifest.WasLoaded,
 		JoinedAt: manifest.JoinedAt, ProofKeys: r.savedProofKeys(), Proof: manifest.Proof,
 		FreshProofKey: freshProofKey(config.Secret, seed), KeyGeneration: config.ProofKeyGeneration,
-		LeaderZones: config.LeaderZones, Sponsor: r.state.Sponsor,
+		LeaderZones: config.LeaderZones, Sponsor: r.state.Sponsor, Release: config.Release,
 		FoundingLeap: wire.Term(random.Int64N(raft.MaxFoundingLeap)),
 		Timers:       timing.ForAtLeast, LoadBytes: limits.loadBytes(),
 	}, hard, manifest.Sightings, log, r.store, &r.board, random)
@@ -119,7 +122,10 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	openFeed(r)
 	r.openRetention(random)
 	r.openDataPath()
-	r.applyAll()
+	r.halt = r.formats.follow()
+	if r.applyAll(); r.halt != nil {
+		return nil, r.halt
+	}
 	r.reportConditions(0)
 	return r, nil
 }

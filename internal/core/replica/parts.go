@@ -35,6 +35,7 @@ type parts struct {
 	diskShare  diskShare
 	users      userFeed
 	exposures  exposures
+	formats    formats
 
 	directory
 	replies []ToClient

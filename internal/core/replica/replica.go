@@ -86,7 +86,7 @@ func (r *Replica) Step(now Now, event Event) {
 		return
 	}
 	r.setTime(now)
-	if fromPeer, isEnvelope := event.(FromPeer); !isEnvelope || r.vet(fromPeer.Envelope) {
+	if fromPeer, isEnvelope := event.(FromPeer); !isEnvelope || r.formats.understands(fromPeer.Envelope) && r.vet(fromPeer.Envelope) {
 		r.handle(event)
 	}
 }
@@ -99,7 +99,9 @@ func (r *Replica) handle(event Event) {
 		r.applying.pressed = true
 	} else if !r.state.IsLent() || !leavesStateAlone(event) {
 		r.applying.houseAt = 0
-		r.catchUp()
+		if r.catchUp(); r.halt != nil {
+			return
+		}
 	}
 	if r.mustDefer(event) {
 		recallBefore(r, event)
@@ -148,6 +150,7 @@ func (r *Replica) fromPeer(envelope *wire.Envelope) {
 		r.node.Receive(envelope) // Which only tells it to stop.
 		return
 	}
+	r.formats.hear(envelope)
 	taken := r.intercept(envelope)
 	if !taken {
 		r.toRaft(envelope)
@@ -382,8 +385,8 @@ func (r *Replica) Describe(status *wire.Status) {
 		MissingBytes: r.upkeep.MissingBytes(), FirstLocal: r.store.Manifest().First, Archived: r.state.Archived,
 		Unfound: r.upkeep.Unfound(), Archive: r.upkeep.ArchiveStatus(), Erasures: upkeep.ErasureStatus(r.upkeep),
 		ErasureNumbers: r.state.ErasureNumbers, RelayDisks: r.node.Tree().Disks(), DiskCheck: upkeep.DiskCheck(r.upkeep),
-		RelayRoll: r.state.RelayRoll,
-		DiskFull:  r.store.Full(), DiskRationed: r.diskShare.isRationed(), Formatting: r.store.Formatting(), Unconfirmed: r.state.Unconfirmed,
+		RelayRoll: r.state.RelayRoll, Release: r.config.Release, Format: r.formats.current(),
+		DiskFull: r.store.Full(), DiskRationed: r.diskShare.isRationed(), Formatting: r.store.Formatting(), Unconfirmed: r.state.Unconfirmed,
 		Room:               r.diskShare.outlook.Room(),
 		AnchorSharesDevice: r.config.AnchorSharesDevice,
 		NoMemoryMark:       r.config.MemoryMark == nil && !r.config.Node.IsRelay(),

@@ -59,6 +59,10 @@ const maxWriteBytes = wire.MaxEncodedAppendBytes + 1<<20
 
 // takeWrite is admit for a write of one of this node's own clients.
 func (r *router) takeWrite(s *session, w stretch) {
+	if refusal := r.formats.refusalOf(w.whole(0)); refusal != nil {
+		r.answer(w, *refusal)
+		return
+	}
 	if request, isAppend := w.whole(0).(*wire.AppendRequest); isAppend && request.ToTopic {
 		s.date(&request.RetryHints)
 		r.fillInSighting(s, request)

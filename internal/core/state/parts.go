@@ -23,9 +23,9 @@ func (s *State) parts() [partCount]parts.Part {
 const partCount = 6
 
 // storedSince is the version of the state that first had each.
-var storedSince = [...]uint32{2, 2, 2, 2, 5, 5}
+var storedSince = [...]wire.Format{2, 2, 2, 2, 5, 5}
 
-var _ [partCount]uint32 = storedSince
+var _ [partCount]wire.Format = storedSince
 
 // Other things lie between the parts in a snapshot, after so many of them. See Snapshot.Fields.
 const firstParts, middleParts = 4, 6

@@ -13,16 +13,24 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// Version is the version of the encoded state, which is both a checkpoint's content and what a snapshot sends:
+// headerBytes begin the encoded state, which is both a checkpoint's content and what a snapshot sends:
 //
 //	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+---------------+-------+---------+------+
 //	| CRC | version | summary | accounts | streams | clients | topics | producers | groups | older streams | bases | cursors | txns |
 //	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+---------------+-------+---------+------+
 //
 // The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file, and ends with any later parts.
-const Version = table.Version
-
+// The version is the Format that the log had reached.
 const headerBytes = 8
+
+// Format is the cluster's. Whatever the release before could not read, or would apply otherwise, must wait for it.
+func (s *Summary) Format() wire.Format { return max(s.format, wire.BaseFormat) }
+
+func (s *Summary) raiseFormat(format wire.Format) {
+	if format > s.Format() {
+		s.format = format
+	}
+}
 
 // Snapshot is the state as it once was. Any thread may use it while the state moves on.
 type Snapshot struct {
@@ -56,8 +64,8 @@ func (s *Snapshot) Encode() []byte {
 	for _, part := range s.parts {
 		size += part.Size()
 	}
-	data := wire.Marshal(make([]byte, headerBytes, headerBytes+size+size/8), s)
-	binary.LittleEndian.PutUint32(data[4:], Version)
+	data := wire.MarshalVersion(make([]byte, headerBytes, headerBytes+size+size/8), s.Format(), s)
+	binary.LittleEndian.PutUint32(data[4:], uint32(s.Format()))
 	binary.LittleEndian.PutUint32(data, wire.Checksum(data[4:]))
 	return data
 }
@@ -68,11 +76,12 @@ func Decode(data []byte) (*State, error) {
 		return nil, fmt.Errorf("%w: the state's checksum does not match", wire.ErrMalformed)
 	}
 	version := binary.LittleEndian.Uint32(data[4:])
-	if version < oldestVersion || version > Version {
-		return nil, &wire.VersionError{Format: "state", Found: version, Known: Version}
+	if version < oldestVersion || wire.Format(version) > wire.NewestFormat {
+		return nil, &wire.VersionError{Format: "state", Found: version, Known: uint32(wire.NewestFormat)}
 	}
 	s := New(wire.Membership{})
-	if err := wire.UnmarshalVersion(data[headerBytes:], version, decoded{s, version}); err != nil {
+	s.raiseFormat(wire.Format(version))
+	if err := wire.UnmarshalVersion(data[headerBytes:], wire.Format(version), decoded{s, version}); err != nil {
 		return nil, fmt.Errorf("%w: the state does not parse", err)
 	}
 	if version < 4 {
@@ -100,7 +109,7 @@ func DecodePrefix(data []byte) *State {
 
 // Fields lists the snapshot's fields for encoding.
 func (s *Snapshot) Fields(c *wire.Codec) {
-	s.code(c, Version)
+	s.code(c, uint32(s.Format()))
 	wire.List(c, &s.accounts)
 	s.streams.Encode(c)
 	s.encodeParts(c, 0, firstParts)

@@ -66,6 +66,7 @@ type Summary struct {
 	Sizes  Sizes           // Of the latest segments.
 	Digest wire.Digest128  // Of the last frame applied, or 0 if that is not known.
 
+	format     wire.Format
 	clock      logclock.Clock
 	inherited  producers.Inherited
 	receipts   receipts
@@ -260,6 +261,8 @@ func (s *State) applyUpkeep(frame wire.Frame, command wire.Command) {
 		s.Rescues = append(slices.Clip(s.Rescues), wire.Rescue{Term: frame.Term(), Index: frame.FirstIndex(), Floor: frame.Floor()})
 	case *wire.Rehash:
 		s.rehash(command)
+	case *wire.SetFormat:
+		s.raiseFormat(command.Format)
 	case *wire.Scrub:
 		s.Scrub = *command
 	case *wire.AdoptArchive:

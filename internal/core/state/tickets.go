@@ -80,6 +80,8 @@ func subjectOf(request wire.Write) subject {
 		return subject("transaction\x00" + wire.WithOwner(r.Name, r.Owner))
 	case *wire.UsersRequest:
 		return "users"
+	case *wire.FinalizeRequest:
+		return "format"
 	}
 	return "leadership"
 }

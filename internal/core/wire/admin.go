@@ -26,6 +26,8 @@ type Status struct {
 	Founding   Founding
 	Node       NodeID
 	Run        uint32 // Changes when the process restarts. It is only half of the Incarnation, which peers use as a nonce.
+	Release    Release
+	Format     Format // The cluster's, as far as it knows.
 	Role       Role
 	Standing   Standing
 	Term       Term
@@ -110,6 +112,8 @@ func (s *Status) Fields(c *Codec) {
 	Uint(c, &s.Founding)
 	Uint(c, &s.Node)
 	Uint(c, &s.Run)
+	s.Release.Fields(c)
+	Uint(c, &s.Format)
 	Uint(c, &s.Role)
 	Uint(c, &s.Standing)
 	Uint(c, &s.Term)

@@ -31,31 +31,31 @@ type Codec struct {
 	at       int
 	decoding bool
 	failed   bool
-	version  uint32 // Of the stored format that is being decoded, or 0 for the newest.
+	format   Format // 0 stands for BaseFormat.
 	// maxElements, if not 0, bounds each list. An element can take twenty times more memory than it took bytes.
 	maxElements int
 	gathering   *gathering // Nil unless long fields are to be left where they lie.
 }
 
 // Marshal appends the value's encoding to buffer.
-func Marshal(buffer []byte, value Value) []byte {
-	c := Codec{data: buffer}
+func Marshal(buffer []byte, value Value) []byte { return MarshalVersion(buffer, BaseFormat, value) }
+
+// MarshalVersion is Marshal for data that states its format. It leaves out the fields of later ones.
+func MarshalVersion(buffer []byte, format Format, value Value) []byte {
+	c := Codec{data: buffer, format: format}
 	value.Fields(&c)
 	return c.data
 }
 
 // Unmarshal fills the value from data, all of which must be used.
-func Unmarshal(data []byte, value Value) error { return UnmarshalVersion(data, 0, value) }
+func Unmarshal(data []byte, value Value) error { return UnmarshalVersion(data, BaseFormat, value) }
 
-// UnmarshalVersion is Unmarshal of stored data, which may have an older version of its format.
-func UnmarshalVersion(data []byte, version uint32, value Value) error {
-	c := Codec{data: data, decoding: true, version: version}
+// UnmarshalVersion is Unmarshal of data that states its format.
+func UnmarshalVersion(data []byte, format Format, value Value) error {
+	c := Codec{data: data, decoding: true, format: format}
 	value.Fields(&c)
 	return c.finish()
 }
-
-// Since reports whether the data has the fields that this version of its format added. What is being encoded always has.
-func (c *Codec) Since(version uint32) bool { return c.version == 0 || c.version >= version }
 
 // StartEncoding readies a codec to append to a buffer, for a caller that codes so many small values that it keeps its own.
 func (c *Codec) StartEncoding(buffer []byte) { *c = Codec{data: buffer} }

@@ -22,6 +22,9 @@ func (f *filler) fill(v reflect.Value) {
 	case Batch:
 		v.SetBytes(NewBatch(Record{Time: int64(f.next)}))
 		return
+	case Format:
+		v.SetUint(uint64(NewestFormat))
+		return
 	case *User:
 		v.Set(reflect.ValueOf(new(User)))
 		f.fill(v.Elem())
@@ -112,6 +115,7 @@ func everyCommand() []Command {
 		filled(new(IndexBlock)), filled(new(Unconfirmed)), filled(new(Archived)), filled(new(Deleted)),
 		filled(new(GiveUp)), filled(new(AdoptArchive)), filled(new(Consent)), filled(new(ArchiveTerms)),
 		filled(new(Pack)), filled(new(Erase)), filled(new(Erased)), filled(new(RelayRoll)), new(Rescued),
+		filled(new(SetFormat)),
 		filled(new(Trim)), filled(new(Milestone)), filled(new(SetTopic)), filled(new(ChangeGroup)), new(BoundForgotten),
 		filled(new(TurnRows)), filled(new(AdoptRows)), filled(new(MergeRuns)), filled(new(LoadRows)), filled(new(ExpireStreams)),
 		filled(new(ShelveRows)), filled(new(Receipt)), filled(new(Precedent)), filled(new(DoubtDates)), filled(new(ChangeUsers)),

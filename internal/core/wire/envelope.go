@@ -1,5 +1,7 @@
 package wire
 
+import "cmp"
+
 // Lane is one of the connections from a replica to a peer, so that control never queues behind data. Any lane may
 // lose, repeat or reorder envelopes without harm, though the data lane is only fast when it does not.
 type Lane uint8
@@ -15,6 +17,9 @@ const (
 
 // Envelope carries a Body from one run of a replica to one run of another.
 type Envelope struct {
+	// Format is the cluster's, as far as the sender knows, and the rest is coded in it. Of one in a format that this release does
+	// not write, only From and To are decoded.
+	Format          Format
 	From            NodeID
 	FromIncarnation Incarnation
 	To              NodeID
@@ -34,6 +39,12 @@ type Envelope struct {
 type Body interface {
 	Value
 	bodyTag() uint8
+}
+
+// IsIn reports whether the envelope's format lies in a range.
+func (e *Envelope) IsIn(oldest, newest Format) bool {
+	format := cmp.Or(e.Format, BaseFormat)
+	return oldest <= format && format <= newest
 }
 
 // Lane is the connection that the envelope belongs on.
@@ -115,14 +126,20 @@ func totalLength(frames []Frame) (total int) {
 }
 
 func (e *Envelope) Fields(c *Codec) {
+	Uint(c, &e.Format)
+	Uint(c, &e.From)
+	Uint(c, &e.To)
+	if c.format = e.Format; c.decoding && !e.IsIn(OldestFormat, NewestFormat) {
+		c.Skip(c.remaining())
+		e.Body = new(PeerStatus)
+		return
+	}
 	e.codeHead(c)
 	tagged(c, &e.Body, Body.bodyTag, freshBody)
 }
 
 func (e *Envelope) codeHead(c *Codec) {
-	Uint(c, &e.From)
 	Uint(c, &e.FromIncarnation)
-	Uint(c, &e.To)
 	Uint(c, &e.ToIncarnation)
 	Uint(c, &e.Term)
 	Uint(c, &e.Standing)

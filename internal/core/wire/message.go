@@ -21,9 +21,13 @@ type Message interface {
 }
 
 const (
-	// ProtocolVersion is the version of all messages. A connection's first message states it, and any other is refused.
-	// Codec.More says what can change without a new one.
+	// ProtocolVersion is the version of clients' messages, which a Hello states. They only grow: by new tags, and as Codec.More
+	// says. It rises when a node gains something to say that older clients cannot skip, and must not be sent.
 	ProtocolVersion = 10
+	// FirstProtocolVersion is the oldest that is served, by this release and every later one.
+	FirstProtocolVersion = 10
+	// PeerProtocolVersion is what a PeerHello states. It need never change, since each Envelope states its own Format.
+	PeerProtocolVersion = 10
 	// MessageHeaderBytes is the size of the header before a message's body.
 	MessageHeaderBytes = 12
 )
@@ -106,6 +110,8 @@ func freshMessage(tag uint8) Message {
 		return new(HandoverRequest)
 	case tagGiveUpRequest:
 		return new(GiveUpRequest)
+	case tagFinalizeRequest:
+		return new(FinalizeRequest)
 	case tagIntroduceRequest:
 		return new(IntroduceRequest)
 	case tagResumeRequest:
@@ -183,7 +189,7 @@ func CheckRequest(start []byte) (decodedBytes int, err error) {
 	case tagReadRequest, tagEndRequest, tagCatalogRequest, tagGroupRequest, tagResumeRequest, tagCursorRequest, tagTxnRequest, tagUsersRequest:
 		return min(listFactor*length, length+MaxMessageBytes), nil
 	case tagHello, tagLogin, tagTokenLogin, tagPing, tagCredit, tagCancel, tagStatusRequest,
-		tagClientRequest, tagTopicRequest, tagHandoverRequest, tagMemberRequest, tagGiveUpRequest, tagIntroduceRequest:
+		tagClientRequest, tagTopicRequest, tagHandoverRequest, tagMemberRequest, tagGiveUpRequest, tagFinalizeRequest, tagIntroduceRequest:
 		return length, nil
 	}
 	return 0, ErrNotARequest

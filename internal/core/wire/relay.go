@@ -52,7 +52,8 @@ type Visit struct {
 	Curious     bool // It asks for the census of the cluster, unless that has the digest KnownCensus.
 	KnownCensus uint64
 
-	Disks RelayDisks // Of the relay and those below it.
+	Disks   RelayDisks // Of the relay and those below it.
+	Laggard Laggard    // The same.
 }
 
 // Subtree sums up a part of the tree of relays.
@@ -123,6 +124,7 @@ func (v *Visit) Fields(c *Codec) {
 	v.Below.Fields(c)
 	Uint(c, &v.KnownCensus)
 	v.Disks.Fields(c)
+	v.Laggard.Fields(c)
 }
 
 func (b *Beacon) Fields(c *Codec) {

@@ -37,6 +37,8 @@ func (d *Digester) Digest(envelope *Envelope) Digest128 {
 	const keptBytes = 64 << 10
 	c := &d.codec
 	c.StartEncoding(c.data[:0])
+	Uint(c, &envelope.From)
+	Uint(c, &envelope.To)
 	envelope.codeHead(c)
 	tag := envelope.Body.bodyTag()
 	Uint(c, &tag)

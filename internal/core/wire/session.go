@@ -84,6 +84,8 @@ type PeerHello struct {
 	To      NodeID
 	Peer    string // Where to reach the sender, for a receiver whose membership is out of date.
 	Lane    Lane
+	// Inquires asks only which release runs there. A Result answers it, with OldestFormat as its Offset, and with any Leader.
+	Inquires bool
 }
 
 // Ping asks whether a quiet replica is still there.
@@ -160,7 +162,9 @@ func (h *PeerHello) Fields(c *Codec) {
 	Uint(c, &h.From)
 	Uint(c, &h.To)
 	c.Text(&h.Peer)
-	Uint(c, &h.Lane)
+	if Uint(c, &h.Lane); h.Version >= PeerProtocolVersion { // An older one must decode, to be told why it is refused.
+		c.Bool(&h.Inquires)
+	}
 }
 
 func (p *Ping) Fields(c *Codec) {

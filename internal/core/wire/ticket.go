@@ -67,6 +67,8 @@ func TicketOf(request Message) *Ticket {
 		if r.Action == InitTxn || r.Action == ExtendTxn { // The others name their transaction.
 			return &r.Ticket
 		}
+	case *FinalizeRequest: // It cannot be undone, and by now the operator may want to go back.
+		return &r.Ticket
 	case *HandoverRequest:
 		if r.To != 0 { // Any other names the term that it is to end.
 			return &r.Ticket
@@ -88,6 +90,8 @@ func CopyForTicket(request Message) Write {
 	case *UsersRequest:
 		return new(*r)
 	case *TxnRequest:
+		return new(*r)
+	case *FinalizeRequest:
 		return new(*r)
 	}
 	return new(*request.(*HandoverRequest))

@@ -188,7 +188,7 @@ type ChangeUsers struct {
 	// Imports is 0 unless the users are from the leader's file. It is then one more than that file's generation.
 	Imports uint64
 
-	version uint32 // The version of the state whose fields its users have, or zero for the present one.
+	version Format // The version of the state whose fields its users have, or zero for the present one.
 }
 
 // IsV1 reports whether a release of state version 5 or earlier logged the change.
@@ -342,10 +342,10 @@ func (us *Users) Fields(c *Codec) {
 }
 
 func (c *ChangeUsers) Fields(codec *Codec) {
-	version := codec.version
-	codec.version = c.version
+	version := codec.format
+	codec.format = c.version
 	codeUsers(codec, &c.Put)
-	codec.version = version
+	codec.format = version
 	Each(codec, &c.Remove, (*Codec).Text)
 	Uint(codec, &c.Imports)
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// More reports whether a message goes on. It lets one gain fields within a ProtocolVersion, at the end of its Fields:
+// More reports whether a message goes on. It lets one gain fields without a new Format, at the end of its Fields:
 //
 //	if c.More() {
 //		Uint(c, &p.Added)

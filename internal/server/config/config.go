@@ -35,6 +35,8 @@ type Config struct {
 	AnchorApart bool `toml:"anchor_apart,omitempty"`
 	// Dir is the directory that the configuration was loaded from, if any.
 	Dir string `toml:"-"`
+	// Release is the number of the program that runs the node, if that has one.
+	Release string `toml:"-"`
 
 	// Zone is where the node stands. With zones the log enters each once, and readers stay in their own. It is unset because only
 	// the operator knows it. Set it on every node of a cluster that spans zones or regions. See journal/decisions/reads/zones.md.

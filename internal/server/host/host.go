@@ -50,6 +50,9 @@ func reserveCheckpoint(founded store.Disk, settings config.Config) error {
 // Serve runs a replica until it halts. When the context ends it asks the replica to shut down. It returns nil if the
 // replica shut down or was removed from the cluster.
 func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error {
+	if err := awaitConversion(ctx, settings, log); err != nil || ctx.Err() != nil {
+		return err
+	}
 	var halt error
 	defer func() { // Once the directory is closed.
 		if errors.Is(halt, replica.ErrRemoved) {
@@ -64,7 +67,7 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 	defer machine.close()
 	checkNotSuperseded := askForSuccessor(machine.devices.prompt.Archive, settings)
 	replicaConfig := settings.Replica()
-	replicaConfig.Secret = rand.Text()
+	replicaConfig.Secret, replicaConfig.Release.Name = rand.Text(), settings.Release
 	replicaConfig.FirstUsers, replicaConfig.UsersGeneration = machine.keyring.FirstUsers()
 	replicaConfig.Relays = machine.relays.read(log)
 	core, err := machine.openReplica(settings, replicaConfig, log)
@@ -78,7 +81,7 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 		return err
 	}
 	log.Info("serving", "cluster", settings.Cluster, "node", settings.ID, "addr", settings.Addr, "peer", settings.Peer,
-		"secure", machine.keyring != nil, "forebears", core.Forebears())
+		"secure", machine.keyring != nil, "forebears", core.Forebears(), "release", settings.Release)
 
 	if settings.Insecure {
 		log.Warn("insecure = true: anyone who can reach this replica can read, write and ruin the log")

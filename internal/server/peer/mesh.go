@@ -37,7 +37,8 @@ type Options struct {
 	WindowBytes int
 	Network     socket.Network
 	Keyring     *security.Keyring // Nil without security.
-	// Urgent gets control envelopes, PeerGone and SegmentsSent. Data gets the other lanes.
+	// Urgent gets control envelopes, PeerGone and SegmentsSent. Data gets the other lanes. Without them the mesh only
+	// makes and answers inquiries.
 	Urgent, Data *queue.Queue[replica.Event]
 	// Arrived is called, in place of ringing their bells, when envelopes have been put in either.
 	Arrived func()

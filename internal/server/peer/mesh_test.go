@@ -144,7 +144,7 @@ func TestSilentPeerNeverBlocksTheSender(t *testing.T) {
 func TestWrongCallersAreTurnedAway(t *testing.T) {
 	s := startStation(t, 2, "127.0.0.1:0")
 	hello := func(change func(*wire.PeerHello)) *wire.PeerHello {
-		hello := &wire.PeerHello{Version: wire.ProtocolVersion, Cluster: 7, From: 1, To: 2}
+		hello := &wire.PeerHello{Version: wire.PeerProtocolVersion, Cluster: 7, From: 1, To: 2}
 		change(hello)
 		return hello
 	}
@@ -240,7 +240,7 @@ func TestALongMessageIsReportedWhileItArrives(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer connection.Close()
-	socket.Write(connection, &wire.PeerHello{Version: wire.ProtocolVersion, Cluster: 7, From: 1, To: 2, Lane: wire.BulkLane})
+	socket.Write(connection, &wire.PeerHello{Version: wire.PeerProtocolVersion, Cluster: 7, From: 1, To: 2, Lane: wire.BulkLane})
 	long := wire.Encode(nil, &wire.Envelope{From: 1, To: 2, Body: &wire.SnapshotChunk{Data: make([]byte, 1<<20)}})
 	unsent := long
 	trickle := func() {

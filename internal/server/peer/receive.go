@@ -46,6 +46,9 @@ func (m *Mesh) receive(connection net.Conn) *wire.Result {
 		gate.Complain(connection, errors.New(refusal.Detail))
 		return refusal
 	}
+	if answer := m.answerAtOnce(hello); answer != nil {
+		return answer
+	}
 	if !hello.From.IsRelay() {
 		m.meet(hello)
 	} else if refusal := m.countCaller(hello); refusal != nil {
@@ -152,7 +155,7 @@ func (m *Mesh) admit(connection net.Conn, hello *wire.PeerHello) *wire.Result {
 
 func (m *Mesh) vet(hello *wire.PeerHello) *wire.Result {
 	switch {
-	case hello.Version != wire.ProtocolVersion:
+	case hello.Version != wire.PeerProtocolVersion:
 		return refuse(wire.WrongVersion, "%v", wire.ProtocolError(hello.Version))
 	case hello.Cluster != m.Cluster:
 		return refuse(wire.WrongCluster, "%s belongs to cluster %v, not %v", m.Address, m.Cluster, hello.Cluster)

@@ -28,8 +28,10 @@ const (
 type Node struct {
 	Config     config.Config
 	ConfigPath string
-	options    *Options
-	admin      socket.Credentials
+	// Binary, unless it is empty, is the program for its next start, in place of the cluster's.
+	Binary  string
+	options *Options
+	admin   socket.Credentials
 
 	mutex   sync.Mutex
 	process *process // The latest, which may have ended.

@@ -2,6 +2,7 @@ package local
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -53,7 +54,7 @@ func startProcess(node *Node) (*process, error) {
 		return nil, err
 	}
 	p := &process{
-		command: exec.Command(node.options.Binary, "serve", "--config", node.ConfigPath),
+		command: exec.Command(cmp.Or(node.Binary, node.options.Binary), "serve", "--config", node.ConfigPath),
 		ended:   make(chan struct{}),
 	}
 	p.command.SysProcAttr = ChildAttributes()

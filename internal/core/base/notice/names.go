@@ -19,6 +19,7 @@ const (
 	HandoverForDisk     Name = "handover.for-disk"
 	HandoverAbandoned   Name = "handover.abandoned"
 	MembershipChanged   Name = "membership.changed"
+	FormatUnknown       Name = "upgrade.format-unknown"
 	MembershipUndone    Name = "membership.undone"
 )
 

@@ -38,9 +38,6 @@ type Table[T any] struct {
 	scratch Row[T]
 }
 
-// Version is the version of the encoded state, in which the pages have their rows.
-const Version = 7
-
 // defaultCacheRows holds Harrowgate's streams or clients several times over.
 const defaultCacheRows = 8 << 10
 
@@ -325,7 +322,7 @@ func (t *Table[T]) Freeze() Frozen[T] {
 
 // Decode fills an empty table. Rows of an older version are encoded anew, so their Fields may ask wire.Codec.Since.
 func (t *Table[T]) Decode(c *wire.Codec, note func(value *T)) {
-	if c.Since(Version) {
+	if c.Since(wire.BaseFormat) {
 		t.Adopt(c, note)
 	} else {
 		t.Convert(c, t.fields, func(_ string, value *T) { note(value) })

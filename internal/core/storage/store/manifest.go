@@ -11,19 +11,6 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// Version is the version of the directory's layout, the manifest and the stamps.
-//
-// The manifest file has four blocks. Generation g goes to blocks g%2 and g%2+2, so a torn write leaves the previous
-// generation whole, and one damaged block leaves the current one whole. Each block is, in little-endian:
-//
-//	0            8     12        16       20
-//	+------------+-----+---------+--------+--------+-------
-//	| "TIDELINE" | CRC | version | length | fields | zeros
-//	+------------+-----+---------+--------+--------+-------
-//
-// The CRC covers the version, the length and the fields.
-const Version = 7
-
 // errForeignManifest is no damage, since the checksum is right. To pass over it would start an empty log over the directory.
 var errForeignManifest = errors.New("the manifest is whole, but its fields are not those that this program knows: " +
 	"use the release of tideline that wrote it")
@@ -36,7 +23,20 @@ const (
 )
 
 // Manifest is the root of a directory.
+//
+// The manifest file has four blocks. Generation g goes to blocks g%2 and g%2+2, so a torn write leaves the previous
+// generation whole, and one damaged block leaves the current one whole. Each block is, in little-endian:
+//
+//	0            8     12        16       20
+//	+------------+-----+---------+--------+--------+-------
+//	| "TIDELINE" | CRC | version | length | fields | zeros
+//	+------------+-----+---------+--------+--------+-------
+//
+// The CRC covers the version, the length and the fields.
 type Manifest struct {
+	// Format is the version, of the directory's layout, the manifest and the stamps. It follows the log's, but none is written
+	// below wire.OldestFormat.
+	Format     wire.Format
 	Generation uint64
 	Cluster    wire.ClusterID
 	Node       wire.NodeID
@@ -162,7 +162,8 @@ func (m *Manifest) fieldsOfVersion5(c *wire.Codec) {
 }
 
 func (m *Manifest) block() []byte {
-	block := wire.Marshal(make([]byte, manifestHeaderBytes, wire.BlockBytes), m)
+	format := max(m.Format, wire.OldestFormat)
+	block := wire.MarshalVersion(make([]byte, manifestHeaderBytes, wire.BlockBytes), format, m)
 	if len(block) > wire.BlockBytes && m.Testimony != "" {
 		// A proof with very many tags, beside very many gaps. The evidence is then kept as if a replica had given it.
 		shorter := *m
@@ -171,7 +172,7 @@ func (m *Manifest) block() []byte {
 	}
 	assert.That(len(block) <= wire.BlockBytes, "the manifest fits in a block")
 	copy(block, manifestMagic)
-	binary.LittleEndian.PutUint32(block[12:], Version)
+	binary.LittleEndian.PutUint32(block[12:], uint32(format))
 	binary.LittleEndian.PutUint32(block[16:], uint32(len(block)))
 	binary.LittleEndian.PutUint32(block[8:], wire.Checksum(block[12:]))
 	return block[:wire.BlockBytes]
@@ -255,11 +256,11 @@ func parseManifest(block []byte) (*Manifest, error) {
 		return nil, wire.ErrMalformed
 	}
 	version := binary.LittleEndian.Uint32(block[12:])
-	if version < oldestVersion || version > Version {
-		return nil, &wire.VersionError{Format: "data directory", Found: version, Known: Version}
+	if version < oldestVersion || wire.Format(version) > wire.NewestFormat {
+		return nil, &wire.VersionError{Format: "data directory", Found: version, Known: uint32(wire.NewestFormat)}
 	}
-	m := new(Manifest)
-	if wire.UnmarshalVersion(block[manifestHeaderBytes:length], version, m) != nil {
+	m := &Manifest{Format: wire.Format(version)}
+	if wire.UnmarshalVersion(block[manifestHeaderBytes:length], m.Format, m) != nil {
 		return nil, errForeignManifest
 	}
 	return m, nil

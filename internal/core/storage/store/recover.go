@@ -58,7 +58,7 @@ func RecoverAgainst(accuse func(*Manifest), digestOf DigestOf, disk Disk, owner 
 	if survey == nil {
 		board.Warn(notice.DiskEmpty, "the data directory holds no log; this replica will not vote or answer readers until "+
 			"the others have rebuilt it (a new cluster needs `tideline found` first)")
-		m := Manifest{Generation: 1, Cluster: owner.Cluster, Node: owner.Node, Salt: salt, Key: Key(salt)}
+		m := Manifest{Format: wire.OldestFormat, Generation: 1, Cluster: owner.Cluster, Node: owner.Node, Salt: salt, Key: Key(salt)}
 		if err := checkStrayFrames(disk, owner); err != nil {
 			return nil, err
 		}
@@ -76,6 +76,7 @@ func RecoverAgainst(accuse func(*Manifest), digestOf DigestOf, disk Disk, owner 
 			"cluster %v. %s", m.Node, m.Cluster, owner.Node, owner.Cluster, adviceFor(owner, m.Cluster))
 	}
 	m.Generation++
+	m.Format = max(m.Format, wire.OldestFormat)
 	m.MayBeOld = m.MayBeOld || m.Unnamed
 	if survey.Damage != nil {
 		m.noteDamage()

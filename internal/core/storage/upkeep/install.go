@@ -113,6 +113,7 @@ func (u *Upkeep) join(snapshot installed, r *receiving) {
 		return
 	}
 	u.State.Replace(snapshot.state)
+	u.Store.NoteFormat(u.State.Format())
 	u.Store.Join(snapshot.checkpoint, committed, shared)
 	u.checkpoints.lastAt, u.checkpoints.wholeAt, u.checkpoints.removals = u.now, u.now, len(u.State.Membership.Removed)
 	u.dropper.dropOld()

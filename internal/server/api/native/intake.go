@@ -167,7 +167,7 @@ func (in *intake) decode(admitted int) error {
 	case *wire.Ping:
 		in.watching = in.watching || request.Watch
 	case *wire.Hello: // The requests behind it would otherwise be refused as malformed.
-		if request.Version != wire.ProtocolVersion {
+		if request.Version < wire.FirstProtocolVersion {
 			return wire.ProtocolError(request.Version)
 		}
 	}

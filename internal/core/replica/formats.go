@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/state"
+	"tideline/internal/core/wire"
+)
+
+// ErrOutdated is the Halt of a node that went back to the release before while the upgrade was being finalized.
+var ErrOutdated = errors.New("the upgrade has been finalized, so this release can no longer run here: start the newer one")
+
+// formats keeps a node to what the release before can read, until the log says that every node has left that. See wire.Format.
+type formats struct {
+	*parts
+	// heard is the latest that an admitted node has used. A gateway has no log to find it in, and another node's may be empty.
+	heard  wire.Format
+	warnAt time.Duration
+}
+
+// current is the cluster's format, as far as this node knows.
+func (f *formats) current() wire.Format { return max(f.store.Manifest().Format, f.heard) }
+
+// follow takes in the format that the state has reached.
+func (f *formats) follow() error {
+	if f.state.Format() > f.config.Release.Newest {
+		return ErrOutdated
+	}
+	f.store.NoteFormat(f.state.Format())
+	return nil
+}
+
+// understands reports whether an envelope is in a format that this release writes. Any other is dropped.
+func (f *formats) understands(envelope *wire.Envelope) bool {
+	newest := f.config.Release.Newest
+	if envelope.IsIn(wire.OldestFormat, newest) {
+		return true
+	}
+	if f.now >= f.warnAt {
+		f.warnAt = f.now + time.Minute
+		advice := "its cluster's upgrade has been finalized, so start the newer release here"
+		if envelope.Format < newest {
+			advice = "a release joins only the one before it, so upgrade to that and finalize first"
+		}
+		f.board.Warn(notice.FormatUnknown, "node %d is ignored, since it uses format %d and this release has %d to %d: %s",
+			envelope.From, envelope.Format, wire.OldestFormat, newest, advice)
+	}
+	return false
+}
+
+// hear takes no relay's word on a replica, and no word from a node that may have been founded by mistake.
+func (f *formats) hear(envelope *wire.Envelope) {
+	if envelope.Format > f.heard && envelope.Standing == wire.Proven && !envelope.Founding.Contradicts(f.node.Founding()) &&
+		(f.config.Node.IsRelay() || !envelope.From.IsRelay()) {
+		f.heard = envelope.Format
+	}
+}
+
+func (f *formats) stamp(envelope *wire.Envelope) {
+	envelope.Format = f.current()
+	assert.That(wire.FormatOf(envelope.Body) <= envelope.Format, "a body waits for its format")
+}
+
+// checkCommands stops a leader before it logs what would stop every node of the release before, for good.
+func (f *formats) checkCommands(commands []wire.Command) {
+	for _, command := range commands {
+		assert.That(wire.FormatOf(command) <= f.current(), "a command waits for its format")
+	}
+}
+
+// refusalOf is for the node that a client asks, since a leader of the release before could not parse the write.
+func (f *formats) refusalOf(write wire.Write) *wire.Result {
+	if needed := wire.FormatOf(write); needed > f.current() {
+		return &wire.Result{Code: wire.Unsafe, Detail: fmt.Sprintf("that needs format %d: run 'tideline upgrade finalize' first", needed)}
+	}
+	return nil
+}
+
+// finalize decides a FinalizeRequest. A silent node may be of either release, so it counts as the old one. Only a silent gateway does
+// not, since the log has no record of it, and it has nothing to lose.
+func (f *formats) finalize(format wire.Format) state.Decision {
+	if format <= f.state.Format() {
+		return state.Decision{}
+	}
+	const advice = "start it with the new release, or remove it with 'tideline member remove'"
+	for _, member := range f.node.Log().Membership().Members {
+		switch release := f.node.Roster.ReleaseOf(member.ID); {
+		case release.Newest == 0:
+			return refuse(wire.Unsafe, fmt.Sprintf("replica %d is not in touch with the leader: %s", member.ID, advice))
+		case release.Newest < format:
+			return refuse(wire.Unsafe, fmt.Sprintf("replica %d runs release %s, which lacks format %d", member.ID, release.Name, format))
+		}
+	}
+	tree := f.node.Tree()
+	switch laggard, silent := tree.Laggard(), f.state.RelayRoll.Without(tree.Disks().Relays).IDs(); {
+	case laggard.Node != 0 && laggard.Newest < format:
+		return refuse(wire.Unsafe, fmt.Sprintf("node %d was last heard to run a release that lacks format %d", laggard.Node, format))
+	case !tree.HasBeenToured():
+		return refuse(wire.Busy, "the leader has only just started, and may not have heard of every relay")
+	case len(silent) > 0:
+		return refuse(wire.Unsafe, fmt.Sprintf("relay %d has not been heard of lately: %s", silent[0], advice))
+	case !f.store.HasRoom(f.node.Log().Last().End):
+		return state.RefuseFull()
+	}
+	return state.Decision{Command: &wire.SetFormat{Format: format}}
+}
