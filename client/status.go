@@ -61,6 +61,7 @@ type ReplicaStatus struct {
 	relayDisks          wire.RelayDisks
 	relayRoll           wire.RelaySet
 	held                wire.Held
+	releases            wire.Releases
 
 	AnchorSharesDevice bool // With its data, so a snapshot of that device would roll back both unnoticed.
 	NoMemoryMark       bool // It has nowhere to keep one, so each of its restarts counts as a reboot.
@@ -110,6 +111,7 @@ func replicaStatusOf(s *wire.Status) *ReplicaStatus {
 	status.Members, status.Relays, status.Source = membersOf(s.Members), membersOf(s.Relays), int(s.Source)
 	status.Population, status.Zone, status.Depth, status.Lag = int(s.Population), s.Zone, int(s.Depth), s.Lag
 	status.LagIsUnknown, status.Room = s.LagIsUnknown, DiskRoom(s.Room)
+	status.releases = s.Releases
 	status.Absent, status.Wait = idsOf(s.Absent), waitOf(s.Wait)
 	status.Archive, status.Erasures = archiveStatusOf(s), ErasureStatus(s.Erasures)
 	for _, span := range s.Unfound {
@@ -147,7 +149,7 @@ type Node struct {
 	Member
 	Status *ReplicaStatus // Nil if it did not answer.
 	Err    error          // Why not.
-	// Release is that of its Status.
+	// Release is that of its Status. Of a member that did not answer, it is the last that the log records, if any.
 	Release string
 }
 
@@ -182,6 +184,8 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	for i, node := range status.Nodes {
 		if node.Status != nil {
 			status.Nodes[i].Release = node.Status.Release
+		} else {
+			status.Nodes[i].Release = best.releases.Of(wire.NodeID(node.ID)).Name
 		}
 	}
 	slices.SortFunc(status.Nodes, func(a, b Node) int { return a.ID - b.ID })

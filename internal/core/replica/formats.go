@@ -20,6 +20,8 @@ type formats struct {
 	// heard is the latest that an admitted node has used. A gateway has no log to find it in, and another node's may be empty.
 	heard  wire.Format
 	warnAt time.Duration
+
+	releasesAt time.Duration // See releaseChores.
 }
 
 // current is the cluster's format, as far as this node knows.

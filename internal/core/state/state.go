@@ -38,6 +38,7 @@ type Summary struct {
 	Runs       wire.Runs
 	Disks      wire.Disks
 	Users      wire.Users
+	Releases   wire.Releases
 	Whole      index.Tree // The index of frames.
 
 	Issued      uint64       // Client IDs handed out so far.
@@ -261,6 +262,8 @@ func (s *State) applyUpkeep(frame wire.Frame, command wire.Command) {
 		s.Rescues = append(slices.Clip(s.Rescues), wire.Rescue{Term: frame.Term(), Index: frame.FirstIndex(), Floor: frame.Floor()})
 	case *wire.Rehash:
 		s.rehash(command)
+	case *wire.Releases:
+		s.Releases = *command
 	case *wire.SetFormat:
 		s.raiseFormat(command.Format)
 	case *wire.Scrub:

@@ -43,6 +43,7 @@ func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
 	// The new replicas have settings of their own, and may have been given a copy of the archive.
 	s.ArchiveID, s.Consents, s.ArchiveTerms = 0, nil, nil
 	s.Scrub, s.RelayRoll = wire.Scrub{}, ""
+	s.Releases = nil
 	s.Cold.Retired = nil // Only a restore of the dead cluster could need them.
 }
 

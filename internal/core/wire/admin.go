@@ -27,7 +27,8 @@ type Status struct {
 	Node       NodeID
 	Run        uint32 // Changes when the process restarts. It is only half of the Incarnation, which peers use as a nonce.
 	Release    Release
-	Format     Format // The cluster's, as far as it knows.
+	Releases   Releases // As the log records them.
+	Format     Format   // The cluster's, as far as it knows.
 	Role       Role
 	Standing   Standing
 	Term       Term
@@ -153,6 +154,9 @@ func (s *Status) Fields(c *Codec) {
 	s.RelayRoll.Fields(c)
 	Uint(c, &s.DiskCheck)
 	s.Held.Fields(c)
+	if c.More() {
+		s.Releases.Fields(c)
+	}
 }
 
 func (r *HandoverRequest) Fields(c *Codec) {

@@ -115,7 +115,7 @@ func everyCommand() []Command {
 		filled(new(IndexBlock)), filled(new(Unconfirmed)), filled(new(Archived)), filled(new(Deleted)),
 		filled(new(GiveUp)), filled(new(AdoptArchive)), filled(new(Consent)), filled(new(ArchiveTerms)),
 		filled(new(Pack)), filled(new(Erase)), filled(new(Erased)), filled(new(RelayRoll)), new(Rescued),
-		filled(new(SetFormat)),
+		filled(new(SetFormat)), filled(new(Releases)),
 		filled(new(Trim)), filled(new(Milestone)), filled(new(SetTopic)), filled(new(ChangeGroup)), new(BoundForgotten),
 		filled(new(TurnRows)), filled(new(AdoptRows)), filled(new(MergeRuns)), filled(new(LoadRows)), filled(new(ExpireStreams)),
 		filled(new(ShelveRows)), filled(new(Receipt)), filled(new(Precedent)), filled(new(DoubtDates)), filled(new(ChangeUsers)),
@@ -173,6 +173,9 @@ func TestAMessageWithAFlippedBitOrCutShortIsRefused(t *testing.T) {
 			if _, err := Decode(damaged); err == nil {
 				t.Fatalf("%T decodes with bit %d flipped", message, bit)
 			}
+		}
+		if status, isStatus := message.(*Status); isStatus {
+			data = data[:len(data)-len(Marshal(nil, &status.Releases))] // The release before does not send these.
 		}
 		if _, isPong := message.(*Pong); isPong {
 			data = data[:len(data)-1] // An older release does not send its last field.
