@@ -68,6 +68,10 @@ func (ex *expectations) step(a action) {
 		}
 	case plan.ExpectConvergenceAt:
 		ex.convergence(a.who)
+	case plan.ExpectUnfinalized:
+		met = !ex.upgrader.finalizes(ex.now() + 2*time.Second)
+	case plan.ExpectFinalized:
+		met = ex.upgrader.finalizes(deadline + 2*patience)
 	case plan.ExpectDisposal:
 		ex.archivist.expectDisposal()
 	case plan.ExpectRate:

@@ -16,7 +16,7 @@ type injector struct{ *world }
 
 // inject begins a fault. Each family reports whether the step was one of its own, and made sense.
 func (in *injector) inject(a action) {
-	families := []func(action) bool{in.upsetMachines, in.upsetNetwork, in.upsetArchive, in.harmDisks, in.operator.operate, in.blunder}
+	families := []func(action) bool{in.upsetMachines, in.upsetNetwork, in.upsetArchive, in.harmDisks, in.operator.operate, in.upgrader.operate, in.blunder}
 	if slices.ContainsFunc(families, func(family func(action) bool) bool { return family(a) }) {
 		in.outcome.Faults[a.Verb]++
 	} else {

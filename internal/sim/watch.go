@@ -85,6 +85,7 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 	// These need the ledger to have heard of this round's commits.
 	checkUsers(w, w.nodes[m.Place], before, effects)
 	checkRows(w, w.nodes[m.Place])
+	w.upgrader.check(w.nodes[m.Place], effects)
 }
 
 func checkRound(w *world, m *machine.Machine, before *wire.Status, events []replica.Event, effects *replica.Effects) {
@@ -278,6 +279,7 @@ func (w *world) Exited(m *machine.Machine, reason error, deviceFailed bool) {
 		n.bequeathed = n.parting
 	case errors.Is(reason, replica.ErrReplaced) && m.HasFormerAnchor():
 		w.deleteRetiredAnchor(n)
+	case errors.Is(reason, replica.ErrOutdated) && (w.upgrader.isFinal || w.ledger.Forked()):
 	case deviceFailed:
 	case errors.Is(reason, store.ErrUnreadable) && w.ledger.Impaired.Has(m.Place):
 	case errors.Is(reason, store.ErrNoSpace) && (w.ledger.Impaired | w.newborn).Has(m.Place):

@@ -59,6 +59,7 @@ type world struct {
 	rehearsals rehearsals
 	expect     expectations
 	archivist  archivist
+	upgrader   upgrader
 
 	script
 	leadership
@@ -96,6 +97,7 @@ type node struct {
 func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	w := &world{plan: p, outcome: Outcome{Notices: map[notice.Name]int{}, Faults: map[plan.Verb]int{}}}
 	w.injector.world, w.operator.world, w.rehearsals.world, w.expect.world, w.archivist.world = w, w, w, w, w
+	w.upgrader.world = w
 	w.timers = timing.For(p.Replica.Timing.RoundTrip)
 	w.recorder = trace.NewRecorder(&w.timeline, observer)
 	w.network = network.New(&w.timeline, w.recorder, p.Seed, p.Latency)
@@ -231,6 +233,9 @@ func (w *world) addMachineFor(id wire.NodeID, where place.Place) *node {
 		config.FirstUsers = traffic.FirstUsers()
 		config.Timing.LeastAge = 0 // Or, with several users, delete_old would wait a day.
 	}
+	if w.plan.OldRelease {
+		config.Release = oldRelease
+	}
 	config.Zone = zoneOf(id, w.plan.Zones)
 	n := &node{Machine: w.site.New(where, config), asked: map[request]question{}, credits: credits{}}
 	w.ledger.Copies.Watch(where, n.Disk)
@@ -243,6 +248,7 @@ func (w *world) addMachineFor(id wire.NodeID, where place.Place) *node {
 func (w *world) start(n *node) {
 	if n.wanted = true; n.fate == "" {
 		n.SetSeeds(w.listedMembers(n))
+		w.upgrader.beforeStart(n)
 		n.Start()
 	}
 }

@@ -33,6 +33,8 @@ const (
 	CursorsHold      Check = "a cursor moves only from where it is, and no generation comes back"
 	UsersHold        Check = "every node comes to go by the log's users, no change undoes a later one, and an admin remains"
 	TransactionsHold Check = "a transaction is in the log whole, once and as its producer was told, and counts each input once"
+	Bridged          Check = "until an upgrade is finalized, nothing is stored or sent that the release before cannot read"
+	FinalizedByAll   Check = "an upgrade is finalized only once every member and relay has run the new release"
 	Numbered         Check = "a client's numbers enter the log densely, and none after it is retired"
 	StrictWaits      Check = "strict recovery resumes unconfirmed only on the operator's word"
 	SaysWhy          Check = "a cluster that waits after reboots says so"

@@ -15,6 +15,7 @@ type implied struct {
 	holdings holdings
 	removals removals
 	cursors  cursors
+	formats  formats
 	Users    UsersHistory
 	streams  map[string]*stream
 	restored *state.State // See RowsRemoved.
@@ -106,6 +107,7 @@ func (l *Ledger) apply(frame *sealed) {
 	defer attribute(l, nil, frame)
 	l.visit(frame, func(command wire.Command) {
 		l.noteChange(command, frame)
+		followFormat(l, command, frame)
 		attribute(l, command, frame)
 		switch command := command.(type) {
 		case *wire.Append:

@@ -155,6 +155,15 @@ func (m *Machine) Seeds() []wire.NodeID { return m.config.Seeds }
 // SetSeeds changes the members that the next process finds in its config.
 func (m *Machine) SetSeeds(seeds []wire.NodeID) { m.config.Seeds = seeds }
 
+// Install changes the program that the next process runs.
+func (m *Machine) Install(release wire.Release) { m.config.Release = release }
+
+// Installed is that program.
+func (m *Machine) Installed() wire.Release { return m.config.Release }
+
+// Release is the program of the running process.
+func (m *Machine) Release() wire.Release { return m.process.release }
+
 // Crash kills the process, if there is one.
 func (m *Machine) Crash() {
 	m.end("killed", (*network.Stream).Abort)

@@ -20,6 +20,7 @@ type process struct {
 
 	machine *Machine
 	replica *replica.Replica // Nil while it is being recovered.
+	release wire.Release
 	dead    bool
 	frozen  bool
 
@@ -57,7 +58,7 @@ func (m *Machine) together(count int, call func(int)) {
 }
 
 func (m *Machine) newProcess() *process {
-	p := &process{machine: m, devices: store.Devices{Disk: m.Disk, Together: m.together}}
+	p := &process{machine: m, release: m.config.Release, devices: store.Devices{Disk: m.Disk, Together: m.together}}
 	if m.site.Archive != nil {
 		p.devices.Archive = mountPoint{m}
 	}

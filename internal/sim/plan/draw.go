@@ -53,9 +53,11 @@ func draw(seed uint64, trims bool) *Plan {
 		d.acknowledgeLate()
 	}
 	resumes, room := chance.New(seed, "resumes", 0), chance.New(seed, "full archive", 0)
+	upgrade := d.drawUpgrade()
 	// Most runs are short, since an event costs more the longer the log is, and most bugs need only a few faults.
 	for range chance.Pick(d.random, 1, 1, 1, 1, 1, 1, 1, 2, 2, 3) {
 		d.note = "Faults."
+		upgrade.mayRoll()
 		d.weather()
 		d.upsetRelay()
 		d.damageRows(rows)
@@ -63,6 +65,7 @@ func draw(seed uint64, trims bool) *Plan {
 		d.fillArchive(room)
 		d.resumeAfterPowerCut(resumes)
 		for range chance.Scale(d.random, 3, 16) {
+			upgrade.mix()
 			d.choose()
 			chance.Pick(d.random, d.swarm...)()
 		}
@@ -84,6 +87,7 @@ func draw(seed uint64, trims bool) *Plan {
 	d.add(Step{Verb: ExpectResumption})
 	d.wait(300 * time.Millisecond)
 	d.add(Step{Verb: ExpectConvergence})
+	upgrade.finish()
 	if d.Replica.HasArchive && d.random.OneIn(8) {
 		d.add(Step{Verb: ExpectRescue})
 	}

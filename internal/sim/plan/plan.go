@@ -187,6 +187,10 @@ const (
 	Add      Verb = "add a replica"
 	Remove   Verb = "remove WHO"
 	Replace  Verb = "replace WHO"
+	// These are skipped unless the plan sets old-release. What is installed runs from a node's next start.
+	Upgrade   Verb = "install the new release on WHO"
+	Downgrade Verb = "install the old release on WHO"
+	Finalize  Verb = "finalize"
 	// Outgrow gives the operator's word that old disks will not return, even if replicas have been removed.
 	Outgrow Verb = "add a replica that old disks may fork"
 	// Resume is `tideline resume`, as an honest operator runs it: never for a machine that was restored, or that has a twin.
@@ -218,6 +222,9 @@ const (
 	ExpectUnconfirmed   Verb = "expect an unconfirmed term" // So far in the run.
 	ExpectLoss          Verb = "expect an excused loss"     // So far in the run, or within 5 seconds.
 	ExpectConvergence   Verb = "expect convergence"         // Every member is proven, holds the log, and serves it.
+	// These two ask to finalize, again and again: for 2 seconds, and for up to 15.
+	ExpectUnfinalized Verb = "expect finalizing to be refused"
+	ExpectFinalized   Verb = "expect finalizing to succeed"
 	// ExpectConvergenceAt reads the log back from only some members. All must still hold it.
 	ExpectConvergenceAt Verb = "expect convergence and read from WHO"
 	// ExpectDisposal mends the archive from removed disks if the leader lists damage. It also awaits a sound state.
@@ -265,5 +272,6 @@ func Verbs() []Verb {
 		ExpectAppendsOrWait, ExpectRecovery, ExpectSteadiness, ExpectNoElection, ExpectNewLeader,
 		ExpectRate, ExpectUncommitted, ExpectUnacknowledged, ExpectUnsynced, ExpectBehind, ExpectConflict, ExpectLate,
 		ExpectPrompt, ExpectSettled, ExpectDisposal,
+		Upgrade, Downgrade, Finalize, ExpectUnfinalized, ExpectFinalized,
 	}
 }

@@ -27,6 +27,9 @@ type Settings struct {
 	Gateway bool // There is also one, numbered 9001.
 	// Edge adds one, numbered 100001. It is off, as in a new cluster. Turn it on in a plan about reads. See journal/decisions/reads/edges.md.
 	Edge bool
+	// OldRelease has every machine begin with the release before. It is off, as in a new cluster. Turn it on in a plan about
+	// upgrades. See journal/decisions/operating/rolling-upgrades.md.
+	OldRelease bool
 	// Replica is every replica's configuration, but for its identity.
 	Replica replica.Config
 	// Keeper, unless it is 0, is a replica that is set to keep everything, whatever the others are.
@@ -148,7 +151,7 @@ func (s *Settings) list() []setting {
 	return []setting{
 		{"seed", &s.Seed}, {"replicas", &s.Replicas}, {"relays", &s.Relays}, {"gateway", &s.Gateway},
 		{"edge", &s.Edge}, {"zones", &s.Zones}, {"unpinned", &s.Unpinned}, {"relay-fanout", &limits.Tree.Fanout}, {"few-relays", &limits.Tree.Few},
-		{"may-lose", &s.MayLose}, {"may-halt", &s.MayHalt},
+		{"old-release", &s.OldRelease}, {"may-lose", &s.MayLose}, {"may-halt", &s.MayHalt},
 		{"rehearse", &s.Rehearse}, {"by-reference", &s.ByReference}, {"whole-copies", &s.WholeCopies},
 		{"strict-recovery", &config.StrictRecovery}, {"archive", &config.HasArchive},
 		{"retain-bytes", &config.RetainBytes}, {"delete-old", &config.DeleteOld}, {"format", &config.Format},
