@@ -2,6 +2,7 @@
 package localtest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io/fs"
@@ -91,7 +92,7 @@ func hasRaceDetector() bool {
 // is killed and deleted. A panic or a data race in a replica fails the test, and a failed test shows the logs.
 func Start(t testing.TB, options local.Options) *local.Cluster {
 	t.Helper()
-	options.Binary, options.Dir, options.Faults = Binary(t), t.TempDir(), true
+	options.Binary, options.Dir, options.Faults = cmp.Or(options.Binary, Binary(t)), t.TempDir(), true
 	cluster, err := local.Open(options)
 	if err != nil {
 		t.Fatal(err)
