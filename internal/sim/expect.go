@@ -71,7 +71,7 @@ func (ex *expectations) step(a action) {
 	case plan.ExpectUnfinalized:
 		met = !ex.upgrader.finalizes(ex.now() + 2*time.Second)
 	case plan.ExpectFinalized:
-		met = ex.upgrader.finalizes(deadline + 2*patience)
+		met = ex.upgrader.finalizes(deadline+2*patience) && ex.runUntil(ex.now()+patience, ex.upgrader.allKnow)
 	case plan.ExpectDisposal:
 		ex.archivist.expectDisposal()
 	case plan.ExpectRate:

@@ -109,3 +109,10 @@ func (u *upgrader) finalizes(deadline time.Duration) bool {
 	}
 	return u.isFinal || u.ledger.Forked()
 }
+
+// allKnow reports whether every node that follows a leader has taken up the new format. The next release would ignore one that has not.
+func (u *upgrader) allKnow() bool {
+	return u.ledger.Forked() || u.those(place.Everywhere, func(n *node) bool {
+		return n.Status != nil && n.Status.Leader != 0 && n.Status.Format < newRelease.Newest
+	}) == 0
+}
