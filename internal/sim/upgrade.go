@@ -67,7 +67,7 @@ func (u *upgrader) check(n *node, effects *replica.Effects) {
 	if !u.plan.OldRelease || u.isFinal || u.ledger.Forked() {
 		return
 	}
-	if u.ledger.Format() > oldRelease.Newest {
+	if u.ledger.Formats.Present() > oldRelease.Newest {
 		u.noteFinalized()
 		return
 	}
@@ -83,7 +83,7 @@ func (u *upgrader) requireOld(n *node, what string, format wire.Format) {
 }
 
 func (u *upgrader) noteFinalized() {
-	if old := u.ledger.FinalizedWith() &^ u.everNew; old != 0 {
+	if old := u.ledger.Formats.FinalizedWith() &^ u.everNew; old != 0 {
 		failure.Raise(failure.FinalizedByAll, "%v never ran the new release", old)
 	}
 	u.isFinal = true

@@ -122,6 +122,11 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	openFeed(r)
 	r.openRetention(random)
 	r.openDataPath()
+	return replay(r)
+}
+
+// replay applies the frames after the checkpoint that are known to be committed.
+func replay(r *Replica) (*Replica, error) {
 	r.halt = r.formats.follow()
 	if r.applyAll(); r.halt != nil {
 		return nil, r.halt

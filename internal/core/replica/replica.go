@@ -99,7 +99,8 @@ func (r *Replica) handle(event Event) {
 		r.applying.pressed = true
 	} else if !r.state.IsLent() || !leavesStateAlone(event) {
 		r.applying.houseAt = 0
-		if r.catchUp(); r.halt != nil {
+		r.catchUp()
+		if r.halt != nil {
 			return
 		}
 	}

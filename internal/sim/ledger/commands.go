@@ -15,7 +15,7 @@ type implied struct {
 	holdings holdings
 	removals removals
 	cursors  cursors
-	formats  formats
+	Formats  Formats
 	Users    UsersHistory
 	streams  map[string]*stream
 	restored *state.State // See RowsRemoved.

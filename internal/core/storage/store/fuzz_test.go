@@ -33,7 +33,7 @@ func largestManifest() *Manifest {
 	const most = math.MaxUint64
 	mark := wire.LogID{Term: most, End: most}
 	m := &Manifest{
-		Generation: most, Cluster: most, Node: math.MaxUint32, Identity: most, Salt: most,
+		Format: wire.NewestFormat, Generation: most, Cluster: most, Node: math.MaxUint32, Identity: most, Salt: most,
 		Hard:  raft.HardState{Term: most, Vote: math.MaxUint32, Standing: wire.Proven, Reached: mark},
 		Floor: mark, Cut: most, Commit: most, Checkpoint: Checkpoint{mark, 1, most, math.MaxUint32, extent{most, most}}, First: math.MaxUint32,
 	}
