@@ -1742,3 +1742,8 @@ The frames are a real cost that this leaves: one refusal in a silent log writes 
 ## A lone append's budget
 
 Looser: it rose from 83,000 statements to 86,000, by [a cost that was measured](../measurements/what-the-fixes-cost.md#the-fixes-of-2027-01-10).
+
+## Clients of a later version
+
+`TestBadMessagesAreExplainedAndHarmNobody` sent a `Hello` of version 99 and wanted a refusal. Such a client is [now served](../decisions/operating/rolling-upgrades.md), so it sends version 9.
+`TestAMessageWithAFlippedBitOrCutShortIsRefused` cuts a `Status` only short of the list that the release before does not send.
