@@ -18,10 +18,10 @@ var layers = [][]string{
 	{"core/wire", "core/raft/health", "core/write/flow"}, // So health cannot see a term, a vote or a log.
 	{"core/storage/index", "core/storage/hashtree", "core/storage/outlook", "core/access", "core/topicconfig", "core/erasure", "core/caller", "core/relay"},
 	{"core/storage/packs", "core/storage/rowfile"},
-	{"core/state/table", "core/state/quota", "core/state/logclock"},
-	{"core/state/parts"},
+	{"core/state/table", "core/state/quota", "core/state/logclock", "core/state/removals"},
+	{"core/state/parts", "core/state/spending"},
 	{"core/state/clients", "core/state/cursors", "core/state/topics"},
-	{"core/state/groups", "core/state/producers"},
+	{"core/state/groups", "core/state/producers", "core/state/fences"},
 	{"core/state/txns"},
 	{"core/raft", "core/state", "core/write/proxy", "core/write/frameref"},
 	{"core/storage/store"},

@@ -85,13 +85,13 @@ func (s skips) passes(cause wire.Cause) bool {
 func (r *read) stopsAt(removal wire.Removal) bool { return !r.passes(removal.Cause) }
 
 func (r *read) isOvertakenBy(removal *wire.Removal, log *state.State) bool {
-	return r.since != 0 && !removal.IsOld && state.MayBeSince(log, removal, r.since)
+	return r.since != 0 && !removal.IsOld && log.Removals.MayBeSince(removal, r.since)
 }
 
 // isSureToEndAt reports whether a removal is known to have taken an entry that the read asks for, and may not pass.
 func (r *read) isSureToEndAt(removal *wire.Removal, log *state.State) bool {
 	isWanted := max(removal.LostBy, removal.From+1) <= min(r.until, r.enough) && !r.isBefore1970
-	return isWanted && (r.stopsAt(*removal) || r.isOvertakenBy(removal, log) && state.IsKnownSince(log, removal, r.since))
+	return isWanted && (r.stopsAt(*removal) || r.isOvertakenBy(removal, log) && log.Removals.IsKnownSince(removal, r.since))
 }
 
 // refuseDeleted takes an errGone. The index of some streams then shows only that one of them had an entry there, and not where.
@@ -251,7 +251,7 @@ func (p *pull) reachBack(log *state.State, since wire.Position) {
 		return
 	}
 	p.meetsTrims = slices.ContainsFunc(p.streams, func(stream string) bool { return state.MayBeTrimmedSince(log, stream, since) })
-	formerFloor, may := state.MayHaveExpiredSince(log, since)
+	formerFloor, may := log.Removals.MayHaveExpiredSince(since)
 	if !may {
 		return
 	}
@@ -260,7 +260,7 @@ func (p *pull) reachBack(log *state.State, since wire.Position) {
 		if !state.MayBeTrimmedSince(log, name, since) {
 			own.from = log.Start(name)
 		}
-		if !state.MayHaveCollapsedBeyond(log, name, formerFloor) {
+		if !log.Removals.MayHaveCollapsedBeyond(name, formerFloor) {
 			own.formerFloor, own.knowsFloor = formerFloor, true
 		}
 		p.mayHaveExpired = append(p.mayHaveExpired, own)

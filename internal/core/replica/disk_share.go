@@ -6,6 +6,7 @@ import (
 
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/state"
+	"tideline/internal/core/state/spending"
 	"tideline/internal/core/storage/outlook"
 	"tideline/internal/core/wire"
 )
@@ -33,16 +34,16 @@ type diskShare struct {
 	observeAt time.Duration
 }
 
-func spenderOf(w *stretch) state.Spender {
+func spenderOf(w *stretch) spending.Spender {
 	if change, isGroup := w.whole(0).(*wire.GroupRequest); isGroup {
-		return state.Spender{User: change.Owner, Groups: true}
+		return spending.Spender{User: change.Owner, Groups: true}
 	}
-	return state.Spender{User: w.user()}
+	return spending.Spender{User: w.user()}
 }
 
 // roundShares divides the room once for a round, if it has a user's write.
 type roundShares struct {
-	shares            state.Shares
+	shares            spending.Shares
 	isKnown, isShared bool
 }
 
@@ -54,7 +55,7 @@ func (s *roundShares) exclude(r *router, w *stretch) bool {
 	return w.bundle.Batches(w.from) > 0 && r.writes.planner.Txns().NeedsAllRoom() || s.areUsedBy(r, spenderOf(w))
 }
 
-func (s *roundShares) areUsedBy(r *router, spender state.Spender) bool {
+func (s *roundShares) areUsedBy(r *router, spender spending.Spender) bool {
 	if spender.User != "" && !s.isKnown {
 		s.shares, s.isShared = r.diskShare.room(r.owner.reclaim)
 		s.isKnown = true
@@ -64,7 +65,7 @@ func (s *roundShares) areUsedBy(r *router, spender state.Spender) bool {
 
 // room divides the room that is left, if that is so little that a user who has used its share must be refused. A write's size
 // plays no part, or a producer's small batches would be saved ahead of a large one that it is about to send again.
-func (d *diskShare) room(reclaim func()) (shares state.Shares, isShared bool) {
+func (d *diskShare) room(reclaim func()) (shares spending.Shares, isShared bool) {
 	room, known := d.node.Space.Headroom()
 	lastBytes := sharedSegments * int64(d.config.Limits.SegmentBytes)
 	if !known || room > lastBytes {

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"tideline/internal/core/state"
+	"tideline/internal/core/state/fences"
 	"tideline/internal/core/wire"
 )
 
@@ -59,12 +59,12 @@ func (r *Replica) announceLeader() {
 
 // exposures are those of the sessions that have changed topics.
 type exposures struct {
-	bySession map[Connection]*state.Exposure
+	bySession map[Connection]*fences.Exposure
 	checked   wire.LogID
 }
 
 func (e *exposures) add(connection Connection, request *wire.TopicRequest) {
-	if exposure := cmp.Or(e.bySession[connection], new(state.Exposure)); exposure.Add(request) {
+	if exposure := cmp.Or(e.bySession[connection], new(fences.Exposure)); exposure.Add(request) {
 		e.bySession[connection] = exposure
 	}
 }
@@ -73,12 +73,12 @@ func (e *exposures) add(connection Connection, request *wire.TopicRequest) {
 // controller: its clients' creations and deletions would race with the end of their connections.
 func (r *Replica) announceRivals() {
 	e := &r.exposures
-	if len(e.bySession) == 0 || r.node.Role() == wire.Leader || r.state.IsLent() || r.state.LastPrecedent() == e.checked {
+	if len(e.bySession) == 0 || r.node.Role() == wire.Leader || r.state.IsLent() || r.state.Precedents.Last() == e.checked {
 		return
 	}
-	e.checked = r.state.LastPrecedent()
+	e.checked = r.state.Precedents.Last()
 	for _, connection := range slices.Sorted(maps.Keys(e.bySession)) {
-		if e.bySession[connection].IsOvertakenIn(r.state) {
+		if e.bySession[connection].IsOvertakenIn(&r.state.Precedents) {
 			delete(e.bySession, connection)
 			pong := r.pongFor(connection, 0)
 			pong.Overtaken = true

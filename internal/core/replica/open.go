@@ -11,6 +11,7 @@ import (
 	"tideline/internal/core/relay"
 	"tideline/internal/core/retention"
 	"tideline/internal/core/state"
+	"tideline/internal/core/state/fences"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/storage/upkeep"
 	"tideline/internal/core/wire"
@@ -52,7 +53,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	}
 	config.Release.Newest = cmp.Or(config.Release.Newest, wire.NewestFormat)
 	r := &Replica{parts: parts{config: config, state: state.New(wire.Membership{})}, sessions: make(map[Connection]*session)}
-	r.exposures.bySession = make(map[Connection]*state.Exposure)
+	r.exposures.bySession = make(map[Connection]*fences.Exposure)
 	r.router, r.diskShare, r.users = router{parts: &r.parts, owner: r}, diskShare{parts: &r.parts}, newUserFeed(&r.parts)
 	r.formats.parts = &r.parts
 	if config.Cluster.IsRehearsal() {

@@ -7,6 +7,7 @@ import (
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/state/clients"
 	"tideline/internal/core/state/producers"
+	"tideline/internal/core/state/spending"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
@@ -34,13 +35,13 @@ func (s *State) BeginApplying(frame wire.Frame, wideBatches int, grew func(strea
 	s.clock.Tick(frame.Time())
 	a := &s.applying
 	*a = applying{frame: frame, next: frame.FirstIndex(), maxTime: s.Whole.End.Time}
-	bill := bill{unpaid: frame.SlotBytes()}
-	authorsBill, isRecorded := bill, s.authorship.begun
+	bill := spending.BillFor(frame)
+	authorsBill, isRecorded := bill, s.authorship.Begun
 	err := frame.Stored(func(command wire.Command) {
-		if spender := spenderOf(command); spender.User != "" {
+		if spender := spending.SpenderOf(command); spender.User != "" {
 			size := wire.EstimateSize(command)
-			if s.Spending.charge(&bill, spender, size); isRecorded {
-				s.authorship.open.charge(&authorsBill, spender, size)
+			if s.Spending.Charge(&bill, spender, size); isRecorded {
+				s.authorship.Open.Charge(&authorsBill, spender, size)
 			}
 		}
 		saving, isAppend := command.(*wire.Append)
@@ -58,8 +59,8 @@ func (s *State) BeginApplying(frame wire.Frame, wideBatches int, grew func(strea
 		}
 	})
 	assert.That(err == nil, "a committed frame can be decoded")
-	if s.Spending.settle(&bill, frame); isRecorded {
-		s.authorship.settle(&authorsBill, frame)
+	if s.Spending.Settle(&bill, frame); isRecorded {
+		s.authorship.Settle(&authorsBill, frame)
 	}
 	s.addBatches(frame, grew)
 	if !s.IsHalfApplied() {

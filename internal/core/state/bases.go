@@ -56,7 +56,7 @@ func applyPack(s *State, pack *wire.Pack, frame wire.Frame) {
 		charge[quota.StateBytes] = baseBytes + int64(len(pack.Stream))
 	}
 	if *row = base; pack.Rebase.Terms.Compacts {
-		noteRemoval(s, frame.Address())
+		s.Removals.Note(frame.Address())
 	}
 	name, _, _ := wire.StreamPartition(pack.Stream)
 	s.accounts.Charge(s.Topics.AccountOf(name), charge)

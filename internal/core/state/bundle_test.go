@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"tideline/internal/core/state/spending"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
 )
@@ -193,7 +194,7 @@ func TestOnlyOneUsersOrdersAreJoinedAndEachUserPaysForItsOwn(t *testing.T) {
 	_ = l.commit().Stored(func(command wire.Command) {
 		sealed = append(sealed, fmt.Sprint(command.(*wire.Order).Owner, command.(*wire.Order).Len()))
 	})
-	ann, bob := l.state.Spending.Of(Spender{User: "ann"}), l.state.Spending.Of(Spender{User: "bob"})
+	ann, bob := l.state.Spending.Of(spending.Spender{User: "ann"}), l.state.Spending.Of(spending.Spender{User: "bob"})
 	if fmt.Sprint(sealed) != "[ann2 bob1 ann1]" || ann < 30_000 || bob < 10_000 || bob > 11_000 {
 		t.Errorf("the orders are %v, ann has paid %d and bob %d", sealed, ann, bob)
 	}

@@ -10,3 +10,11 @@ func (s *State) SnapshotBytes() int {
 
 // HasSeveralUsers reports whether more than one named user has had a row.
 func (s *State) HasSeveralUsers() bool { return len(s.accounts.List[quota.Anonymous+1:]) > 1 }
+
+// RecallSpending starts the counts again from the open segment and up to so many before it. It returns how many it knew of.
+func RecallSpending(s *State, segments int64) (recalled int64) {
+	return s.authorship.Recall(&s.Spending, segments)
+}
+
+// LacksAuthors reports whether the record is known not to have begun. It is away while the state is lent.
+func LacksAuthors(s *State) bool { return !s.isLent && !s.authorship.Begun }

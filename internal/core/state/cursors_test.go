@@ -9,6 +9,7 @@ import (
 
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/removals"
 	"tideline/internal/core/wire"
 )
 
@@ -97,8 +98,9 @@ func TestARestartedNodeKnowsThatARepeatedErasureTookNothing(t *testing.T) {
 		one := wire.OffsetRange{From: wire.Offset(offset), Until: wire.Offset(offset + 1)}
 		l.expect(wire.OK, &wire.TopicRequest{Action: wire.EraseStream, Name: "s", Ranges: wire.OffsetRanges{one}})
 		l.commit()
-		l.state.recent = nil // As after a restart.
-		if MayBeSince(l.state, &wire.Removal{Stream: "s", Cause: wire.CauseErased, Offsets: one}, since) != isNew {
+		l.state.Removals = removals.History{Lasting: l.state.Removals.Lasting} // As after a restart.
+		l.state.link()
+		if l.state.Removals.MayBeSince(&wire.Removal{Stream: "s", Cause: wire.CauseErased, Offsets: one}, since) != isNew {
 			t.Errorf("the erasure of offset %d counts as new: %v", offset, !isNew)
 		}
 	}

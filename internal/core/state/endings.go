@@ -35,7 +35,7 @@ func (r Rows) expire(command *wire.ExpireStreams) {
 		assert.That(row.hasOutlived(r.Cleaning.Expired.Start()), "a stream expires only once all of its index is deleted")
 		r.surplusPointers -= surplusPointers(&row.Tree)
 		row.Collapse()
-		r.lasting.noteCollapse(name, r.Cleaning.Expired.Start())
+		r.Removals.NoteCollapse(name, r.Cleaning.Expired.Start())
 		next := row.life
 		next.expired = true
 		r.changeLife(name, row, next)
@@ -134,7 +134,7 @@ func (c ColdPlan) endStream(request *wire.TopicRequest, hasRoom bool) Decision {
 		command.Birth = wire.Birth(wire.TicketID{Term: c.term}.Mark(fmt.Sprint(name, " ", end)) | 1)
 		c.deletions[name] = command
 		c.planTopicDeletion(name)
-		c.tickets.supersede(topicSubject(name))
+		c.tickets.SupersedeTopic(name)
 	}
 	if end == c.state.EndOffset(name) { // Or its owner may be about to change.
 		c.budget.ReserveExact(quota.Reservation{Command: command, User: was.owner, Charge: next.charge(name).Minus(was.charge(name))})

@@ -47,3 +47,19 @@ func planErasure(p *Planner, request *wire.TopicRequest, hasRoom bool) Decision 
 	p.erasures.weight += erasureWeight(erase)
 	return Decision{Command: erase, Result: wire.Result{Sequence: wire.Sequence(p.state.ErasureNumbers.Of(p.erasures.count))}}
 }
+
+func presentOutset(s *State) wire.Outset {
+	now, c := max(s.LogID.End, 1), &s.Cleaning
+	return wire.Outset{At: now, Expired: c.Expired, HasPacks: max(c.Whole.Began, c.Collection.Began, c.Compaction.Began) > 0 || s.bases.Count() > 0}
+}
+
+// FirstOutset is the command that gives a log an outset once it has had a removal, for reads with no cursor, or just before an erasure, so that
+// snapshots keep what that took. It is nil if none is due.
+func FirstOutset(p *Planner) wire.Command {
+	s := p.state
+	if p.hasOutset || s.Cleaning.LastRemoval == 0 && !p.erasures.areComing || s.Removals.HasOutset() {
+		return nil
+	}
+	p.hasOutset = true
+	return &wire.ChangeCursors{Outset: presentOutset(s)}
+}

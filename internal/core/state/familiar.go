@@ -40,7 +40,7 @@ const looksPerBlock = 4
 
 // streamsMayChange reports whether a planned command may bring a stream rules, an end or another slot.
 func (p *Planner) streamsMayChange() bool {
-	return p.topics.MayChange() || len(p.trims)+len(p.expiring)+len(p.tickets.holds) > 0 || p.isTurning
+	return p.topics.MayChange() || len(p.trims)+len(p.expiring) > 0 || p.tickets.HoldsAny() || p.isTurning
 }
 
 // settle forgets the streams that a command may have changed. Until then streamsMayChange has stood for that.

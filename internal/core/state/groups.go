@@ -93,7 +93,7 @@ func (p *Planner) Group(request *wire.GroupRequest, hasRoom bool) Decision {
 	if !hasRoom {
 		return RefuseFull()
 	}
-	if refusal := p.Tickets().Overtaking().check(request); refusal != nil {
+	if refusal := p.Tickets().Overtaking().Check(request); refusal != nil {
 		return Decision{Result: *refusal}
 	}
 	if change.Delete {

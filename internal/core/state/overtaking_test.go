@@ -37,7 +37,7 @@ func TestChangesOfUsersOvertakeOnlyThoseThatTheyUndo(t *testing.T) {
 		overtaking := NewPlanner(log, 1, roomyLimits(), nil).Tickets().Overtaking()
 		overtaking.Record(story.later, new(Decision), wire.LogID{}, true)
 		story.late.Ticket.Origin = &wire.CallOrigin{Connection: 1}
-		if got := overtaking.check(story.late); (got != nil) != story.isOvertaken {
+		if got := overtaking.Check(story.late); (got != nil) != story.isOvertaken {
 			t.Errorf("%+v, after %+v, got %+v", story.late, story.later, got)
 		}
 	}
@@ -61,7 +61,7 @@ func TestAnOutsidersChangeOfOffsetsUndoesNoLaterOneOfItsPartitions(t *testing.T)
 	} {
 		overtaking := NewPlanner(New(wire.Membership{}), 1, roomyLimits(), nil).Tickets().Overtaking()
 		overtaking.Record(story.later, new(Decision), wire.LogID{}, true)
-		if got := overtaking.check(story.late); (got != nil) != story.isOvertaken {
+		if got := overtaking.Check(story.late); (got != nil) != story.isOvertaken {
 			t.Errorf("story %d got %+v", i, got)
 		}
 	}

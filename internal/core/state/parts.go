@@ -5,6 +5,7 @@ import (
 
 	"tideline/internal/core/state/clients"
 	"tideline/internal/core/state/cursors"
+	"tideline/internal/core/state/fences"
 	"tideline/internal/core/state/groups"
 	"tideline/internal/core/state/parts"
 	"tideline/internal/core/state/producers"
@@ -39,6 +40,7 @@ func (s *State) link() {
 	s.Groups.Link(shared, &s.Topics)
 	s.Cursors.Link(shared, &s.cursorChanges)
 	s.Txns.Link(shared, &s.Groups, &s.txnChanges, &s.Cold.shelved.endedTxnStep)
+	s.Removals.Link(&s.Cleaning)
 }
 
 // plans lists the parts' plans.
@@ -56,6 +58,7 @@ func (p *Planner) beginPlans() {
 	p.groups = groups.NewPlan(&s.Groups, leader, &s.Coordinators)
 	p.txns = txns.NewPlan(&s.Txns, leader, &p.topics, &p.groups, log)
 	p.cursors = cursors.NewPlan(&s.Cursors, leader, log)
+	p.tickets = fences.NewTickets(p.term, s.receipts, &s.Precedents, &p.topics, log)
 }
 
 func (s *State) applyToParts(command wire.Command, frame wire.Frame) {
@@ -117,3 +120,6 @@ func (p *Planner) planTopicDeletion(name string) {
 		plan.TopicDeleted(name)
 	}
 }
+
+// Tickets is the planner's part for writes that have a wire.TicketOf.
+func (p *Planner) Tickets() *fences.Tickets { return &p.tickets }

@@ -52,7 +52,7 @@ func (l plannedLog) RefuseNewTxn(user string) *wire.Result {
 
 func (l plannedLog) Applied() wire.LogID { return l.p.state.LogID }
 
-func (l plannedLog) DatedFrom() wire.LogID { return l.p.state.precedents.horizon }
+func (l plannedLog) DatedFrom() wire.LogID { return l.p.state.Precedents.Horizon }
 
 func (l plannedLog) Issued() uint64 { return l.p.clients.Issued }
 
@@ -70,3 +70,7 @@ func (l plannedLog) Head(stream string) index.Head {
 func (l plannedLog) AppliedEntries() wire.Index { return l.p.state.Entries() }
 
 func (l plannedLog) ForgetBusyClient(id string) { l.p.familiar.forgetClient(id) }
+
+func (l plannedLog) Cursor(name string) wire.Cursor { return l.p.cursors.Cursor(name) }
+
+func (l plannedLog) HasUser(name string) bool { return l.p.state.Users.Find(name) != nil }

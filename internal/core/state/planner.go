@@ -6,6 +6,7 @@ import (
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/state/clients"
 	"tideline/internal/core/state/cursors"
+	"tideline/internal/core/state/fences"
 	"tideline/internal/core/state/groups"
 	"tideline/internal/core/state/parts"
 	"tideline/internal/core/state/producers"
@@ -40,8 +41,7 @@ type Planner struct {
 	erasures   plannedErasures
 	cursors    cursors.Plan
 	txns       txns.Plan
-	tickets    plannedTickets
-	precedents plannedPrecedents
+	tickets    fences.Tickets
 	budget     quota.Budget
 
 	familiar     familiar
@@ -80,8 +80,6 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 
 		trims:        make(map[string]*wire.Trim),
 		deletions:    make(map[string]*wire.Trim),
-		tickets:      newPlannedTickets(state),
-		precedents:   newPlannedPrecedents(state),
 		plannedRows:  plannedRows{expiring: make(map[string]bool)},
 		plannedShelf: newPlannedShelf(state),
 		doubtsDates:  state.clock.IsDoubted,

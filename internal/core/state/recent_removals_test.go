@@ -22,9 +22,9 @@ func TestATrimIsNewJustIfAnEntryBeforeItsEndWentLater(t *testing.T) {
 			taken := wire.OffsetRange{From: from, Until: min(from+1+wire.Offset(random.IntN(2)), entries)}
 			if random.IntN(3) == 0 && taken.Until > start {
 				taken.From, start = start, taken.Until
-				noteTrim(s, "s", taken, at)
+				s.Removals.NoteTrim("s", taken, at)
 			} else {
-				noteErasure(s, &wire.Erase{Stream: "s", Start: start, Ranges: wire.OffsetRanges{taken}}, at)
+				s.Removals.NoteErasure(&wire.Erase{Stream: "s", Start: start, Ranges: wire.OffsetRanges{taken}}, at)
 			}
 			for offset := taken.From; offset < taken.Until; offset++ {
 				if goneAt[offset] == 0 {
@@ -35,7 +35,7 @@ func TestATrimIsNewJustIfAnEntryBeforeItsEndWentLater(t *testing.T) {
 				lost := slices.Max(goneAt[:start]) > since
 				for _, first := range []wire.Offset{0, start - 1} {
 					removal := wire.Removal{Stream: "s", Cause: wire.CauseTrimmed, Offsets: wire.OffsetRange{From: first, Until: start}}
-					if told := MayBeSince(s, &removal, since); told != lost {
+					if told := s.Removals.MayBeSince(&removal, since); told != lost {
 						t.Fatalf("seed %d: %v went at %v, and a read since %d is told: %v", seed, removal.Offsets, goneAt, since, told)
 					}
 				}

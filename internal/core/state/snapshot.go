@@ -7,6 +7,8 @@ import (
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/state/parts"
 	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/removals"
+	"tideline/internal/core/state/spending"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/state/txns"
 	"tideline/internal/core/storage/packs"
@@ -40,10 +42,10 @@ type Snapshot struct {
 	bases    table.Frozen[packs.Base]
 	parts    [partCount]parts.Frozen
 	accounts []quota.Account
-	lasting  lasting
+	lasting  removals.Lasting
 	withheld txns.Withheld
 
-	authorship authorship
+	authorship spending.Authorship
 
 	isCanonical bool
 }
@@ -53,8 +55,8 @@ func (s *State) Freeze() *Snapshot {
 	assert.That(!s.IsHalfApplied(), "a snapshot holds only whole frames")
 	return &Snapshot{
 		Summary: s.Summary, accounts: s.accounts.Freeze(), streams: s.streams.Freeze(), older: s.older.Freeze(),
-		bases: s.bases.Freeze(), parts: s.freezeParts(), lasting: s.lasting.freeze(),
-		authorship: s.authorship.freeze(), withheld: s.Withheld.Freeze(),
+		bases: s.bases.Freeze(), parts: s.freezeParts(), lasting: s.Removals.Lasting.Freeze(),
+		authorship: s.authorship.Freeze(), withheld: s.Withheld.Freeze(),
 	}
 }
 
@@ -88,7 +90,7 @@ func Decode(data []byte) (*State, error) {
 		s.inherit(false)
 	}
 	if s.Cleaning.Expired > 0 {
-		s.expiredBy = s.LogID.End
+		s.Removals.NoteExpiry(s.LogID.End)
 	}
 	return s, nil
 }
@@ -145,7 +147,7 @@ func (s decoded) Fields(c *wire.Codec) {
 	s.bases.Decode(c, func(*packs.Base) {})
 	s.decodeParts(c, firstParts, middleParts)
 	if s.inherited.Fields(c); c.Since(6) {
-		s.lasting.Fields(c)
+		s.Removals.Lasting.Fields(c)
 		s.authorship.Fields(c)
 	}
 	if c.Since(7) {
@@ -156,7 +158,7 @@ func (s decoded) Fields(c *wire.Codec) {
 
 func (s *Summary) code(c *wire.Codec, version uint32) {
 	if s.LogID.Fields(c); c.Decoding() {
-		s.precedents.horizon = s.LogID
+		s.Precedents.Horizon = s.LogID
 	}
 	wire.List(c, (*[]wire.TermStart)(&s.History))
 	s.Membership.Fields(c)

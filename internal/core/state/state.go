@@ -17,10 +17,13 @@ import (
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/state/clients"
 	"tideline/internal/core/state/cursors"
+	"tideline/internal/core/state/fences"
 	"tideline/internal/core/state/groups"
 	"tideline/internal/core/state/logclock"
 	"tideline/internal/core/state/producers"
 	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/removals"
+	"tideline/internal/core/state/spending"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/state/topics"
 	"tideline/internal/core/state/txns"
@@ -70,8 +73,8 @@ type Summary struct {
 	format     wire.Format
 	clock      logclock.Clock
 	inherited  producers.Inherited
-	receipts   receipts
-	precedents precedents
+	receipts   fences.Receipts
+	Precedents fences.Precedents
 	Rescues    wire.Rescues // One for each wire.Rescued.
 
 	cursorChanges, txnChanges uint64 // See overlay.
@@ -106,12 +109,10 @@ type State struct {
 	scratch         scratch
 	surplusPointers int // In all named streams. See rowPointers.
 	accounts        quota.Accounts
-	lasting         lasting
-	recent          *recentRemovals
-	expiredBy       wire.Position // The operator's rule has deleted nothing since. Like recent, it is in no snapshot.
+	Removals        removals.History
 
-	Spending   Spending
-	authorship authorship
+	Spending   spending.Counts
+	authorship spending.Authorship
 }
 
 // New makes the state of an empty log.
@@ -148,7 +149,7 @@ func (s *State) Replace(other *State) {
 	assert.That(!s.IsHalfApplied(), "a snapshot is not installed in the middle of a frame")
 	other.LimitCaches(s.streams.CacheRows)
 	other.Spending = s.Spending
-	other.Spending.HasGap = other.authorship.begun
+	other.Spending.HasGap = other.authorship.Begun
 	*s = *other
 	s.link()
 }
@@ -213,7 +214,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		applyPack(s, command, frame)
 	case *wire.Erase:
 		s.Cleaning.Erasures.Add(*command)
-		noteErasure(s, command, frame.Address())
+		s.Removals.NoteErasure(command, frame.Address())
 		for _, part := range s.parts() {
 			part.EntriesErased(command)
 		}
@@ -225,18 +226,18 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.Coordinators.DealShards, s.Coordinators.Deals = *command, s.Coordinators.Deals+1
 	case *wire.ChangeUsers:
 		s.Users = s.Users.With(command, frame.LogID())
-		s.authorship.begun = s.authorship.begun || !command.IsV1()
+		s.authorship.Begun = s.authorship.Begun || !command.IsV1()
 		for _, user := range command.Remove {
 			for _, part := range s.parts() {
 				part.UserRemoved(user)
 			}
 		}
 	case *wire.Receipt:
-		s.receipts.add(*command)
+		s.receipts.Add(*command)
 	case *wire.Precedent:
-		s.precedents.add(command, frame.LogID())
+		s.Precedents.Add(command, frame.LogID())
 	case *wire.ChangeCursors:
-		noteOutset(s, command.Outset)
+		s.Removals.NoteOutset(command.Outset)
 		s.applyToParts(command, frame)
 	case *wire.BoundForgotten:
 		s.inherit(true)
@@ -280,7 +281,7 @@ func (s *State) applyUpkeep(frame wire.Frame, command wire.Command) {
 		s.GivenUp = append(slices.Clip(s.GivenUp), command.Span)
 	case *wire.Deleted:
 		s.Expire(command.Before)
-		s.expiredBy = frame.End()
+		s.Removals.NoteExpiry(frame.End())
 	default:
 		s.applyToParts(command, frame)
 	}
@@ -316,3 +317,20 @@ func (s *State) AgeInMinutes() wire.Sequence { return s.clock.Minutes() }
 
 // ProducerID is the Kafka producer ID that goes with a client ID that the log handed out.
 func ProducerID(client string) int64 { return clients.NumberOf(client) }
+
+// HoldsErrand reports whether the state shows a write that is no append to be done, and if so gives its result.
+func HoldsErrand(s *State, request wire.Write) (result wire.Result, isDone bool) {
+	if ticket := wire.TicketOf(request); ticket != nil && ticket.InDoubt {
+		return s.receipts.FindDone(ticket, request)
+	}
+	retirement, isAboutID := request.(*wire.ClientRequest)
+	if !isAboutID || retirement.Action != wire.RetireID {
+		return result, false
+	}
+	id := retirement.Client
+	if c := s.Clients.Rows.Get(id); c != nil {
+		return result, c.Retired
+	}
+	number := ProducerID(id)
+	return result, clients.IsHandedOut(id) && 0 < number && uint64(number) <= s.Issued && !s.Rows().MayBeShelved(id)
+}

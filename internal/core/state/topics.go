@@ -101,11 +101,11 @@ func (s *State) Partitions(topic string) int { return int(s.topic(topic).Partiti
 
 // mayBeScreened reports whether checkPolicies could refuse a batch for a stream.
 func (p *Planner) mayBeScreened(stream string) bool {
-	if !p.topics.MayScreen() && len(p.tickets.holds) == 0 {
+	if !p.topics.MayScreen() && !p.tickets.HoldsAny() {
 		return false
 	}
 	name, _, isPartition := wire.StreamPartition(stream)
-	return isPartition && (p.topics.Policy(name).ScreensAppends() || p.tickets.isHeld(name))
+	return isPartition && (p.topics.Policy(name).ScreensAppends() || p.tickets.IsHeld(name))
 }
 
 // checkPolicies returns the refusal of the first of these batches of a request that its stream or topic will not take, or nil.
@@ -113,7 +113,7 @@ func (p *Planner) checkPolicies(request *wire.AppendRequest, batches []wire.Stre
 	if refusal := p.Cold().refuseClosed(batches); refusal != nil {
 		return refusal
 	}
-	if refusal := p.Tickets().refuseHeld(batches); refusal != nil && !request.IsPiece() {
+	if refusal := p.Tickets().RefuseHeld(batches); refusal != nil && !request.IsPiece() {
 		return refusal
 	}
 	return p.topics.CheckBatches(request, batches)

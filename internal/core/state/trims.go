@@ -40,7 +40,7 @@ func (s *State) trim(command *wire.Trim) {
 	row := s.Rows().edit(table.KeyOf(command.Stream), command.Owner)
 	assert.That(row.End.Offset > 0 && command.Before <= row.End.Offset, "only entries that exist are trimmed")
 	if command.Before > row.start {
-		if noteTrim(s, command.Stream, wire.OffsetRange{From: row.start, Until: command.Before}, s.LogID.End+wire.StampBytes); row.start == 0 {
+		if s.Removals.NoteTrim(command.Stream, wire.OffsetRange{From: row.start, Until: command.Before}, s.LogID.End+wire.StampBytes); row.start == 0 {
 			s.Cold.trimmed++
 		}
 		if row.start = command.Before; command.Tally != (wire.Tally{}) {
@@ -104,7 +104,7 @@ func (p *Planner) trimPartition(request *wire.TopicRequest, hasRoom bool) Decisi
 	if !hasRoom && !request.DryRun {
 		return RefuseFull()
 	}
-	if refusal := p.Tickets().Overtaking().check(request); refusal != nil {
+	if refusal := p.Tickets().Overtaking().Check(request); refusal != nil {
 		return Decision{Result: *refusal}
 	}
 	decision := p.trim(wire.PartitionStream(request.Name, int(request.Partition)), request)
@@ -165,4 +165,10 @@ func (r Rows) StartsInMemory() func(Starts) {
 			}
 		}
 	}
+}
+
+// MayBeTrimmedSince is MayBeSince for all that a stream has before its start.
+func MayBeTrimmedSince(s *State, stream string, since wire.Position) bool {
+	start := s.Start(stream)
+	return start > 0 && s.Removals.MayBeSince(&wire.Removal{Stream: stream, Cause: wire.CauseTrimmed, Offsets: wire.OffsetRange{Until: start}}, since)
 }

@@ -1,4 +1,4 @@
-package state
+package fences
 
 import (
 	"slices"
@@ -28,9 +28,6 @@ func (e *Exposure) Add(r *wire.TopicRequest) bool {
 }
 
 // IsOvertakenIn reports whether another connection has made such a call since this one began.
-func (e *Exposure) IsOvertakenIn(s *State) bool {
-	return s.precedents.hasAnySince(e.keys, e.origin.Connection, e.origin.Proven)
+func (e *Exposure) IsOvertakenIn(log *Precedents) bool {
+	return log.hasAnySince(e.keys, e.origin.Connection, e.origin.Proven)
 }
-
-// LastPrecedent changes whenever an Exposure may have been overtaken.
-func (s *State) LastPrecedent() wire.LogID { return s.precedents.last.latest }

@@ -1,8 +1,9 @@
-package state
+package fences
 
 import (
 	"slices"
 
+	"tideline/internal/core/state/parts"
 	"tideline/internal/core/state/topics"
 	"tideline/internal/core/topicconfig"
 	"tideline/internal/core/wire"
@@ -10,7 +11,10 @@ import (
 
 // stakes says what each call does, and what it would undo if it were late. Both are lists of keys, and a key is that of a subject
 // plus a deed. Two that collided would only have a call refused.
-type stakes struct{ planner *Planner }
+type stakes struct {
+	log    Log
+	topics *topics.Plan
+}
 
 // The deeds. A call about some parts of its subject, such as settings or partitions, does somePart and each of its parts.
 // One about all of them, or too many to list, does somePart and everyPart.
@@ -56,7 +60,7 @@ func undoneIn(parts []uint64) []uint64 {
 }
 
 // deedsOf gives no keys for a call that was refused. needsFrame is false for the calls that are too frequent to log for this alone.
-func (s stakes) deedsOf(request wire.Write, decision *Decision) (keys []uint64, needsFrame bool) {
+func (s stakes) deedsOf(request wire.Write, decision *parts.Decision) (keys []uint64, needsFrame bool) {
 	code := decision.Result.Code
 	if r, isTopic := request.(*wire.TopicRequest); isTopic && r.Action == wire.DeleteTopic && r.Birth == nil && code == wire.NoTopic {
 		code = wire.OK // Its client takes the topic for deleted, and may go on to make another.
@@ -104,7 +108,7 @@ func settingsIn(r *wire.TopicRequest) (parts []uint64) {
 	return parts
 }
 
-// HasAny is the subject of calls in bulk.
+// anyTopic is the subject of calls in bulk.
 const anyTopic subject = "topics"
 
 func topicDeeds(r *wire.TopicRequest) []uint64 {
@@ -167,14 +171,14 @@ func (s stakes) narrow(undone rivals, r *wire.TopicRequest) (none rivals) {
 	if !wire.IsTopicName(r.Name) {
 		return none
 	}
-	topic := s.planner.topic(r.Name)
+	topic := s.log.Topic(r.Name)
 	if topics.CheckRequest(r, topic).Code != wire.OK {
 		return none
 	}
 	if r.Action != wire.ChangeSettings && r.Action != wire.ReplaceSettings {
 		return undone
 	}
-	settings, refusal := s.planner.topics.ChangeSettings(topic.Settings, r)
+	settings, refusal := s.topics.ChangeSettings(topic.Settings, r)
 	switch {
 	case refusal != nil || slices.Equal(settings, topic.Settings):
 		return none
@@ -270,7 +274,7 @@ func (s stakes) userDeeds(r *wire.UsersRequest) (keys []uint64) {
 	case len(names) == 0 || len(names)*max(len(r.Resources), 1) > mostParts:
 		names = []string{anyAccount}
 	case r.Aspect == wire.AnyAspect: // To add a user is no rival of the first grants that follow.
-		names = slices.DeleteFunc(names, func(name string) bool { return s.planner.state.Users.Find(name) == nil })
+		names = slices.DeleteFunc(names, func(name string) bool { return !s.log.HasUser(name) })
 	}
 	for _, name := range names {
 		keys = append(keys, keysOf(accountSubject(name, r.Aspect), doneTo(resourcesIn(r))...)...)

@@ -1,15 +1,23 @@
-package state
+package fences
 
-import "tideline/internal/core/wire"
+import (
+	"tideline/internal/core/state/parts"
+	"tideline/internal/core/wire"
+)
 
 // Overtaking keeps a door's late call from undoing a later one. It goes by the order of the log, and by no clock.
 //
 // A call's wire.CallOrigin names frames that came before it. What another connection has done since then may have been done after the
 // call's client gave up, so the call is refused if it would undo that. stakes.go says which calls undo which.
-type Overtaking struct{ planner *Planner }
+type Overtaking struct {
+	stakes  stakes
+	applied *Precedents
+	planned Precedents    // Those of this term, some of which are in no frame.
+	bulk    wire.TicketID // Of the latest call in bulk that was recorded.
+}
 
 // Overtaking judges the calls that a ticket alone cannot, since a door asks for one whether or not its client still waits.
-func (t Tickets) Overtaking() Overtaking { return Overtaking{t.Planner} }
+func (t *Tickets) Overtaking() *Overtaking { return &t.overtaking }
 
 // rivals are the keys of what a call would undo.
 type rivals struct {
@@ -20,29 +28,23 @@ type rivals struct {
 	slight []uint64
 }
 
-// plannedPrecedents is those of this term, some of which are in no frame.
-type plannedPrecedents struct {
-	precedents
-	bulk wire.TicketID // Of the latest call in bulk that was recorded.
+// newOvertaking takes over the last of the state's. That alone then shows, as a rule, that a call can have no rival.
+func newOvertaking(applied *Precedents, stakes stakes) Overtaking {
+	last := precedent{latest: laterOf(applied.last.latest, applied.Horizon)}
+	return Overtaking{stakes: stakes, applied: applied, planned: Precedents{last: last}}
 }
 
-// newPlannedPrecedents takes over the last of the state's. That alone then shows, as a rule, that a call can have no rival.
-func newPlannedPrecedents(state *State) plannedPrecedents {
-	earlier := &state.precedents
-	return plannedPrecedents{precedents: precedents{last: precedent{latest: laterOf(earlier.last.latest, earlier.horizon)}}}
-}
-
-// check returns the refusal of a call that has been overtaken, or nil.
-func (o Overtaking) check(request wire.Write) *wire.Result {
+// Check returns the refusal of a call that has been overtaken, or nil.
+func (o *Overtaking) Check(request wire.Write) *wire.Result {
 	origin := originOf(request)
-	if origin.Connection == 0 || o.planner.precedents.last.rivalOf(origin.Connection).Compare(origin.Proven) <= 0 {
+	if origin.Connection == 0 || o.planned.last.rivalOf(origin.Connection).Compare(origin.Proven) <= 0 {
 		return nil
 	}
 	undone := rivalsOf(request)
 	isOvertaken := o.hasAny(undone, &origin)
 	if r, isTopic := request.(*wire.TopicRequest); isTopic && isOvertaken { // Only now, since the topic's row is dear to look up.
 		origin.Proven = laterOf(origin.Proven, o.ownCreation(r.Name, &origin))
-		isOvertaken = o.hasAny(stakes(o).narrow(undone, r), &origin)
+		isOvertaken = o.hasAny(o.stakes.narrow(undone, r), &origin)
 	}
 	if !isOvertaken {
 		return nil
@@ -53,11 +55,11 @@ func (o Overtaking) check(request wire.Write) *wire.Result {
 
 // ownCreation is where the call's own connection created its topic, if it did so before the call arrived. Earlier calls were about
 // another topic of that name, so they are no rivals. It is only for clients that repeat nothing, since a refusal costs the rest nothing.
-func (o Overtaking) ownCreation(topic string, origin *wire.CallOrigin) (none wire.LogID) {
+func (o *Overtaking) ownCreation(topic string, origin *wire.CallOrigin) (none wire.LogID) {
 	key := topicSubject(topic).key() + created
-	creation := o.planner.precedents.find(key)
+	creation := o.planned.find(key)
 	if creation.latest == none {
-		creation = o.planner.state.precedents.find(key)
+		creation = o.applied.find(key)
 	}
 	if origin.Repeats || creation.connection != origin.Connection || creation.latest.Compare(origin.Arrived) > 0 {
 		return none
@@ -65,23 +67,23 @@ func (o Overtaking) ownCreation(topic string, origin *wire.CallOrigin) (none wir
 	return creation.latest
 }
 
-func (o Overtaking) hasAny(undone rivals, origin *wire.CallOrigin) bool {
-	return o.planner.state.precedents.hasAny(undone, origin) || o.planner.precedents.hasAny(undone, origin)
+func (o *Overtaking) hasAny(undone rivals, origin *wire.CallOrigin) bool {
+	return o.applied.hasAny(undone, origin) || o.planned.hasAny(undone, origin)
 }
 
 // Record makes a decided call a precedent for others, if it is one. The leader's log ends at last.
-func (o Overtaking) Record(request wire.Write, decision *Decision, last wire.LogID, hasRoom bool) {
+func (o *Overtaking) Record(request wire.Write, decision *parts.Decision, last wire.LogID, hasRoom bool) {
 	r, isTopic := request.(*wire.TopicRequest)
 	isBulk := isTopic && r.Ticket.Bulk
-	if isBulk && r.Ticket.TicketID == o.planner.precedents.bulk {
+	if isBulk && r.Ticket.TicketID == o.bulk {
 		return
 	}
-	keys, needsFrame := stakes(o).deedsOf(request, decision)
+	keys, needsFrame := o.stakes.deedsOf(request, decision)
 	if len(keys) == 0 {
 		return
 	}
 	if isBulk {
-		o.planner.precedents.bulk = r.Ticket.TicketID
+		o.bulk = r.Ticket.TicketID
 	}
 	call := &wire.Precedent{Connection: originOf(request).Connection, Keys: keys}
 	if needsFrame && hasRoom {
@@ -91,7 +93,7 @@ func (o Overtaking) Record(request wire.Write, decision *Decision, last wire.Log
 	if decision.Precedent != nil || decision.Command != nil {
 		last.End++
 	}
-	o.planner.precedents.add(call, last)
+	o.planned.Add(call, last)
 }
 
 func originOf(request wire.Write) (none wire.CallOrigin) {

@@ -1,4 +1,4 @@
-package state
+package removals
 
 import (
 	"cmp"
@@ -11,37 +11,21 @@ import (
 
 const recentOutsets = 1 << 12
 
-// lasting is what snapshots keep so that a read's Since can be judged after a restart. It begins with the log's first wire.Outset.
+// Lasting is what snapshots keep so that a read's Since can be judged after a restart. It begins with the log's first wire.Outset.
 // No earlier release wrote one, so replicas agree on it whichever checkpoints they were upgraded from.
-type lasting struct {
+type Lasting struct {
 	outsets  []wire.Outset // Never changed in place.
-	removals *recentRemovals
+	removals *recent
 	// collapses has, as a trim, the log's floor when each stream's index was last collapsed. The index no longer says where its entries lay.
-	collapses *recentRemovals
+	collapses *recent
 }
 
-func presentOutset(s *State) wire.Outset {
-	now, c := max(s.LogID.End, 1), &s.Cleaning
-	return wire.Outset{At: now, Expired: c.Expired, HasPacks: max(c.Whole.Began, c.Collection.Began, c.Compaction.Began) > 0 || s.bases.Count() > 0}
-}
-
-// FirstOutset is the command that gives a log an outset once it has had a removal, for reads with no cursor, or just before an erasure, so that
-// snapshots keep what that took. It is nil if none is due.
-func FirstOutset(p *Planner) wire.Command {
-	s := p.state
-	if p.hasOutset || s.Cleaning.LastRemoval == 0 && !p.erasures.areComing || len(s.lasting.outsets) > 0 {
-		return nil
-	}
-	p.hasOutset = true
-	return &wire.ChangeCursors{Outset: presentOutset(s)}
-}
-
-func noteOutset(s *State, outset wire.Outset) {
-	l := &s.lasting
+func (h *History) NoteOutset(outset wire.Outset) {
+	l := &h.Lasting
 	if outset.At == 0 {
 		return
 	} else if l.removals == nil {
-		l.removals, l.collapses = newRecentRemovals(s.Cleaning.LastRemoval), newRecentRemovals(s.Cleaning.Expired.Start())
+		l.removals, l.collapses = newRecent(h.cleaning.LastRemoval), newRecent(h.cleaning.Expired.Start())
 	} else if last := l.outsets[len(l.outsets)-1]; last.Expired == outset.Expired && (outset.HasPacks || !last.HasPacks) {
 		return // It says no more than the last.
 	}
@@ -50,14 +34,14 @@ func noteOutset(s *State, outset wire.Outset) {
 
 // MayHaveExpiredSince reports whether the operator's rule may have deleted anything after the log ended at a position.
 // If so, every entry that was appended before goneBefore was gone by then.
-func MayHaveExpiredSince(s *State, since wire.Position) (goneBefore wire.Position, may bool) {
-	if s.expiredBy <= since {
+func (h *History) MayHaveExpiredSince(since wire.Position) (goneBefore wire.Position, may bool) {
+	if h.expiredBy <= since {
 		return 0, false
 	}
-	for _, outset := range slices.Backward(s.lasting.outsets) {
+	for _, outset := range slices.Backward(h.Lasting.outsets) {
 		switch {
 		case outset.At > since:
-		case outset.Expired == s.Cleaning.Expired:
+		case outset.Expired == h.cleaning.Expired:
 			return 0, false
 		case !outset.HasPacks:
 			return outset.Expired.Start(), true
@@ -66,43 +50,50 @@ func MayHaveExpiredSince(s *State, since wire.Position) (goneBefore wire.Positio
 	return 0, true
 }
 
-func (l *lasting) noteCollapse(stream string, floor wire.Position) {
-	if l.collapses != nil {
+// HasOutset reports whether the log has had one.
+func (h *History) HasOutset() bool { return len(h.Lasting.outsets) > 0 }
+
+// NoteExpiry takes a position by which the operator's rule had made its latest deletion.
+func (h *History) NoteExpiry(by wire.Position) { h.expiredBy = by }
+
+// NoteCollapse takes the log's floor as a stream's index is collapsed.
+func (h *History) NoteCollapse(stream string, floor wire.Position) {
+	if l := &h.Lasting; l.collapses != nil {
 		l.collapses.addTrim(strings.Clone(stream), recentTrim{at: floor}, floor)
 	}
 }
 
 // MayHaveCollapsedBeyond reports whether a stream's index may have forgotten entries that lay at a position or later.
-func MayHaveCollapsedBeyond(s *State, stream string, floor wire.Position) bool {
-	r := s.lasting.collapses
+func (h *History) MayHaveCollapsedBeyond(stream string, floor wire.Position) bool {
+	r := h.Lasting.collapses
 	return r == nil || cmp.Or(r.lastTrim(stream).at, r.trimsAfter) > floor
 }
 
-func (l *lasting) freeze() lasting {
+func (l *Lasting) Freeze() Lasting {
 	if len(l.outsets) == 0 {
-		return lasting{}
+		return Lasting{}
 	}
-	return lasting{l.outsets, l.removals.freeze(), l.collapses.freeze()}
+	return Lasting{l.outsets, l.removals.freeze(), l.collapses.freeze()}
 }
 
-func (r *recentRemovals) freeze() *recentRemovals {
+func (r *recent) freeze() *recent {
 	frozen := *r
 	frozen.trims = maps.Clone(r.trims) // Nothing else changes in place.
 	return &frozen
 }
 
-func (l *lasting) Fields(c *wire.Codec) {
+func (l *Lasting) Fields(c *wire.Codec) {
 	if wire.List(c, &l.outsets); len(l.outsets) == 0 {
 		return
 	}
 	if c.Decoding() {
-		l.removals, l.collapses = newRecentRemovals(0), newRecentRemovals(0)
+		l.removals, l.collapses = newRecent(0), newRecent(0)
 	}
 	l.removals.Fields(c)
 	l.collapses.Fields(c)
 }
 
-func (r *recentRemovals) Fields(c *wire.Codec) {
+func (r *recent) Fields(c *wire.Codec) {
 	if c.Decoding() {
 		r.olderTrims = make(map[string]recentTrim)
 	}

@@ -1,4 +1,4 @@
-package state
+package removals
 
 import (
 	"cmp"
@@ -8,14 +8,14 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// These bound what recentRemovals keeps.
+// These bound what recent keeps.
 const recentTrims, recentErasures = 1 << 16, 1 << 12
 
 // mostCompared bounds the work of one command, in ranges.
 const mostCompared = 1 << 16
 
-// recentRemovals is where in the log the latest trims and erasures lie. A node's own begins with the first that it applies. See also lasting.
-type recentRemovals struct {
+// recent is where in the log the latest trims and erasures lie. A node's own begins with the first that it applies. See also lasting.
+type recent struct {
 	trims, olderTrims map[string]recentTrim // Each stream's last.
 	turnedAt          wire.Position         // None of the older is later.
 	erasures          []recentErasure
@@ -44,22 +44,22 @@ func (e *recentErasure) mayHaveTaken(offsets wire.OffsetRange, since wire.Positi
 	return offsets.From < offsets.Until && len(e.ranges.Within(offsets.From, offsets.Until)) > 0
 }
 
-func newRecentRemovals(last wire.Position) *recentRemovals {
-	return &recentRemovals{trims: make(map[string]recentTrim), trimsAfter: last, erasuresAfter: last}
+func newRecent(last wire.Position) *recent {
+	return &recent{trims: make(map[string]recentTrim), trimsAfter: last, erasuresAfter: last}
 }
 
-// noteRemoval takes the position of a command that removes entries.
-func noteRemoval(s *State, at wire.Position) *recentRemovals {
-	if s.recent == nil {
-		s.recent = newRecentRemovals(s.Cleaning.LastRemoval)
+// Note takes the position of a command that removes entries.
+func (h *History) Note(at wire.Position) *recent {
+	if h.recent == nil {
+		h.recent = newRecent(h.cleaning.LastRemoval)
 	}
-	s.Cleaning.LastRemoval = at
-	return s.recent
+	h.cleaning.LastRemoval = at
+	return h.recent
 }
 
-func noteTrim(s *State, stream string, offsets wire.OffsetRange, at wire.Position) {
+func (h *History) NoteTrim(stream string, offsets wire.OffsetRange, at wire.Position) {
 	stream = strings.Clone(stream)
-	for _, r := range [...]*recentRemovals{noteRemoval(s, at), s.lasting.removals} {
+	for _, r := range [...]*recent{h.Note(at), h.Lasting.removals} {
 		if r != nil {
 			r.addTrim(stream, recentTrim{r.dateTrim(stream, offsets, at), offsets.Until}, at)
 		}
@@ -67,7 +67,7 @@ func noteTrim(s *State, stream string, offsets wire.OffsetRange, at wire.Positio
 }
 
 // dateTrim is when the last entry before a trim's end went. That is before the trim if erasures had left it nothing to take.
-func (r *recentRemovals) dateTrim(stream string, offsets wire.OffsetRange, at wire.Position) wire.Position {
+func (r *recent) dateTrim(stream string, offsets wire.OffsetRange, at wire.Position) wire.Position {
 	left, last := wire.OffsetRanges{offsets}, wire.Position(0)
 	if offsets.From > 0 {
 		last = r.trimmedBy(stream)
@@ -83,7 +83,7 @@ func (r *recentRemovals) dateTrim(stream string, offsets wire.OffsetRange, at wi
 	return at
 }
 
-func (r *recentRemovals) addTrim(stream string, trim recentTrim, now wire.Position) {
+func (r *recent) addTrim(stream string, trim recentTrim, now wire.Position) {
 	if len(r.trims) == recentTrims {
 		r.trimsAfter, r.turnedAt = max(r.trimsAfter, r.turnedAt), now
 		r.trims, r.olderTrims = make(map[string]recentTrim), r.trims
@@ -92,22 +92,22 @@ func (r *recentRemovals) addTrim(stream string, trim recentTrim, now wire.Positi
 }
 
 // trimmedBy is a position by which all before the stream's start was gone.
-func (r *recentRemovals) trimmedBy(stream string) wire.Position {
+func (r *recent) trimmedBy(stream string) wire.Position {
 	return cmp.Or(r.lastTrim(stream).at, r.trimsAfter)
 }
 
-func (r *recentRemovals) lastTrim(stream string) recentTrim {
+func (r *recent) lastTrim(stream string) recentTrim {
 	return cmp.Or(r.trims[stream], r.olderTrims[stream])
 }
 
-func noteErasure(s *State, command *wire.Erase, at wire.Position) {
-	if noteRemoval(s, at).addErasure(command, at); s.lasting.removals != nil {
-		s.lasting.removals.addErasure(command, at)
+func (h *History) NoteErasure(command *wire.Erase, at wire.Position) {
+	if h.Note(at).addErasure(command, at); h.Lasting.removals != nil {
+		h.Lasting.removals.addErasure(command, at)
 	}
 }
 
 // addErasure leaves out what an earlier one is known to have taken. A read that is older than that is told of it by that one.
-func (r *recentRemovals) addErasure(command *wire.Erase, at wire.Position) {
+func (r *recent) addErasure(command *wire.Erase, at wire.Position) {
 	erasure := recentErasure{
 		at: at, stream: strings.Clone(command.Stream), ranges: slices.Clone(command.Ranges),
 		trim: recentTrim{r.trimmedBy(command.Stream), command.Start},
@@ -131,26 +131,26 @@ func (r *recentRemovals) addErasure(command *wire.Erase, at wire.Position) {
 
 // MayBeSince reports whether a trim or an erasure beyond a position may have taken any of a removal's entries. If this node cannot
 // tell, or the removal names no stream, it may.
-func MayBeSince(s *State, removal *wire.Removal, since wire.Position) bool {
-	if s.Cleaning.LastRemoval <= since || removal.Cause == wire.CauseSuperseded {
+func (h *History) MayBeSince(removal *wire.Removal, since wire.Position) bool {
+	if h.cleaning.LastRemoval <= since || removal.Cause == wire.CauseSuperseded {
 		return false
 	}
-	return s.recent.mayBeSince(removal, since) && s.lasting.removals.mayBeSince(removal, since)
+	return h.recent.mayBeSince(removal, since) && h.Lasting.removals.mayBeSince(removal, since)
 }
 
 // IsKnownSince reports whether MayBeSince goes by a trim or an erasure that this node remembers, and not by its having forgotten some.
-func IsKnownSince(s *State, removal *wire.Removal, since wire.Position) bool {
-	return s.recent.isKnownSince(removal, since) || s.lasting.removals.isKnownSince(removal, since)
+func (h *History) IsKnownSince(removal *wire.Removal, since wire.Position) bool {
+	return h.recent.isKnownSince(removal, since) || h.Lasting.removals.isKnownSince(removal, since)
 }
 
-func (r *recentRemovals) mayBeSince(removal *wire.Removal, since wire.Position) bool {
+func (r *recent) mayBeSince(removal *wire.Removal, since wire.Position) bool {
 	if r == nil || removal.Stream == "" || r.erasuresAfter > since || r.isKnownSince(removal, since) {
 		return true
 	}
 	return removal.Cause != wire.CauseErased && r.lastTrim(removal.Stream).at == 0 && r.trimsAfter > since
 }
 
-func (r *recentRemovals) isKnownSince(removal *wire.Removal, since wire.Position) bool {
+func (r *recent) isKnownSince(removal *wire.Removal, since wire.Position) bool {
 	if r == nil {
 		return false
 	}
@@ -162,10 +162,4 @@ func (r *recentRemovals) isKnownSince(removal *wire.Removal, since wire.Position
 	// An earlier trim may have taken these very entries. But then the last has taken some that come after them.
 	last := r.lastTrim(removal.Stream)
 	return removal.Cause != wire.CauseErased && last.at > since && removal.Offsets.From < last.before
-}
-
-// MayBeTrimmedSince is MayBeSince for all that a stream has before its start.
-func MayBeTrimmedSince(s *State, stream string, since wire.Position) bool {
-	start := s.Start(stream)
-	return start > 0 && MayBeSince(s, &wire.Removal{Stream: stream, Cause: wire.CauseTrimmed, Offsets: wire.OffsetRange{Until: start}}, since)
 }

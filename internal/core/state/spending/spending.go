@@ -1,4 +1,5 @@
-package state
+// Package spending counts how much of the log each user has written, so that one user cannot fill the disks for all.
+package spending
 
 import (
 	"math/bits"
@@ -8,9 +9,9 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// Spending is how much of the log each user has written, since this replica's retention last kept up. Replicas need not agree on it,
+// Counts is how much of the log each user has written, since this replica's retention last kept up. Replicas need not agree on it,
 // so it is no part of a snapshot: see authorship. Each of them counts, so that an election does not wipe the slate.
-type Spending struct {
+type Counts struct {
 	bytes  map[Spender]*int64
 	counts []*author // The map's values point into these.
 
@@ -28,7 +29,7 @@ type Spender struct {
 }
 
 // Of is what a spender has written.
-func (s *Spending) Of(spender Spender) int64 {
+func (s *Counts) Of(spender Spender) int64 {
 	if bytes := s.bytes[spender]; bytes != nil {
 		return *bytes
 	}
@@ -36,14 +37,14 @@ func (s *Spending) Of(spender Spender) int64 {
 }
 
 // Forgive starts every count again.
-func (s *Spending) Forgive() {
+func (s *Counts) Forgive() {
 	clear(s.bytes)
 	s.counts = s.counts[:0]
 }
 
 // ShrinkTo lowers the counts until they add up to no more than a limit. It keeps their proportions, since nobody knows whose
 // bytes were freed.
-func (s *Spending) ShrinkTo(limit int64) {
+func (s *Counts) ShrinkTo(limit int64) {
 	total := s.total()
 	if total <= limit {
 		return
@@ -62,9 +63,11 @@ type bill struct {
 	largest int
 }
 
-// settle charges for the padding and the index, since the smallest write can take a whole block. A frame that ends a segment
+func BillFor(frame wire.Frame) bill { return bill{unpaid: frame.SlotBytes()} }
+
+// Settle charges for the padding and the index, since the smallest write can take a whole block. A frame that ends a segment
 // also pays for the rest of its file. If it is an empty one, the frame that did not fit comes next, and that pays.
-func (s *Spending) settle(b *bill, frame wire.Frame) {
+func (s *Counts) Settle(b *bill, frame wire.Frame) {
 	unused := 0
 	if frame.End().Segment() != frame.Start().Segment() {
 		unused = max(s.FileBytes-int(frame.Start().Within())-frame.SlotBytes(), 0)
@@ -77,7 +80,7 @@ func (s *Spending) settle(b *bill, frame wire.Frame) {
 	s.skipped = 0
 }
 
-func (s *Spending) countOf(spender Spender) *int64 {
+func (s *Counts) countOf(spender Spender) *int64 {
 	if bytes := s.bytes[spender]; bytes != nil {
 		return bytes
 	}
@@ -90,20 +93,20 @@ func (s *Spending) countOf(spender Spender) *int64 {
 	return &count.bytes
 }
 
-func (s *Spending) authors() (authors []author) {
+func (s *Counts) authors() (authors []author) {
 	for _, count := range s.counts {
 		authors = append(authors, *count)
 	}
 	return authors
 }
 
-func (s *Spending) addAll(authors []author) {
+func (s *Counts) addAll(authors []author) {
 	for _, author := range authors {
 		*s.countOf(author.Spender) += author.bytes
 	}
 }
 
-func (s *Spending) charge(frame *bill, spender Spender, size int) {
+func (s *Counts) Charge(frame *bill, spender Spender, size int) {
 	bytes := s.countOf(spender)
 	*bytes += int64(size)
 	frame.unpaid -= size
@@ -112,7 +115,7 @@ func (s *Spending) charge(frame *bill, spender Spender, size int) {
 	}
 }
 
-func spenderOf(command wire.Command) Spender {
+func SpenderOf(command wire.Command) Spender {
 	switch command := command.(type) {
 	case *wire.Append:
 		return Spender{User: command.Owner}
@@ -138,7 +141,7 @@ func spenderOf(command wire.Command) Spender {
 	return Spender{}
 }
 
-func (s *Spending) total() (total int64) {
+func (s *Counts) total() (total int64) {
 	for _, count := range s.counts {
 		total += count.bytes
 	}
@@ -153,7 +156,7 @@ const highestFloor, groupsPart = 8 << 20, 8
 
 // Divide keeps a floor for each user. Together they are at most about half of what was free when the counts began, and of the
 // last so many bytes.
-func (s *Spending) Divide(room, lastBytes int64, users int) Shares {
+func (s *Counts) Divide(room, lastBytes int64, users int) Shares {
 	if users < 2 {
 		return Shares{rest: room}
 	}
@@ -162,7 +165,7 @@ func (s *Spending) Divide(room, lastBytes int64, users int) Shares {
 }
 
 // HasUsedShare reports whether a spender may not write more.
-func (s *Spending) HasUsedShare(spender Spender, shares Shares) bool {
+func (s *Counts) HasUsedShare(spender Spender, shares Shares) bool {
 	held := s.Of(spender)
 	if spender.Groups {
 		shares.floor /= groupsPart
