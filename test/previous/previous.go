@@ -12,24 +12,29 @@ import (
 	"testing"
 
 	"tideline/internal/core/wire"
-	"tideline/internal/tools/local/localtest"
 )
 
 // Program builds it. No release that rolls has been pinned yet, so it is this source, held to the older format.
-func Program(t *testing.T) string {
+func Program(t testing.TB) string {
 	t.Helper()
-	module := localtest.Get(exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output())(t)
+	must := func(content []byte, err error) []byte {
+		if err != nil {
+			t.Fatal(err)
+		}
+		return content
+	}
+	module := must(exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output())
 	root, dir := strings.TrimSpace(string(module)), t.TempDir()
 	formats := filepath.Join(root, "internal/core/wire/format.go")
-	older := regexp.MustCompile(`NewestFormat Format = \d+`).ReplaceAll(localtest.Get(os.ReadFile(formats))(t),
+	older := regexp.MustCompile(`NewestFormat Format = \d+`).ReplaceAll(must(os.ReadFile(formats)),
 		fmt.Append(nil, "NewestFormat Format = ", wire.OldestFormat))
 	write := func(name string, content []byte) string {
-		localtest.Must(t, os.WriteFile(filepath.Join(dir, name), content, 0o600))
+		must(nil, os.WriteFile(filepath.Join(dir, name), content, 0o600))
 		return filepath.Join(dir, name)
 	}
-	overlay := localtest.Get(json.Marshal(map[string]map[string]string{"Replace": {
+	overlay := must(json.Marshal(map[string]map[string]string{"Replace": {
 		formats: write("format.go", older), filepath.Join(root, "cmd/tideline/VERSION"): write("VERSION", []byte("before")),
-	}}))(t)
+	}}))
 	program := filepath.Join(dir, "tideline")
 	build := exec.Command("go", "build", "-C", root, "-buildvcs=false", "-overlay", write("overlay.json", overlay), "-o", program, "./cmd/tideline")
 	if output, err := build.CombinedOutput(); err != nil {

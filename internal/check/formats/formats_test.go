@@ -21,6 +21,7 @@ func (r *TrimRequest) Fields(c *Codec) { Uint(c, &r.Stream) }
 func (r *row) fields(c *Codec) { c.Flags(&r.a, &r.b) }
 func (f Frame) Term() uint64 { return binary.LittleEndian.Uint64(f[frameTermAt:]) }
 func codeCommand(c *Codec) { switch tag { case tagTrim: } }
+var storedSince = [...]Format{2, 5}
 // The end.
 `
 
@@ -46,6 +47,8 @@ func TestOnlyAChangeWithoutAGateIsFound(t *testing.T) {
 		"an offset in one":               {"24", "32", "frameTermAt"},
 		"another tag":                    {"1, 2, 3", "1, 9, 3", "tagTrim"},
 		"a value of an enumeration":      {"; Close", "; Close; Reopen", "Reopen"},
+		"a part of the state":            {"2, 5}", "2, 5, 7}", "storedSince"},
+		"a gated part":                   {"2, 5}", "2, 5, 8}", ""},
 		"a command":                      {end, newCommand, "Split.commandTag"},
 		"a gated command":                {end, newCommand + "func (*Split) FirstFormat() Format { return 8 }", ""},
 		"its case in the decoder":        {"case tagTrim:", "case tagTrim: case tagSplit:", ""},

@@ -1,6 +1,7 @@
 package formats
 
 import (
+	"fmt"
 	"go/ast"
 	"go/parser"
 	"go/token"
@@ -60,6 +61,8 @@ func read(tree fs.FS, format wire.Format) (*source, error) {
 		for _, declaration := range file.Decls {
 			if function, is := declaration.(*ast.FuncDecl); is && function.Body != nil {
 				s.addFunction(function, isStoring)
+			} else {
+				s.addParts(declaration)
 			}
 		}
 		return nil
@@ -87,6 +90,21 @@ func (s *source) addFunction(function *ast.FuncDecl, isStoring bool) {
 		key = strings.ToLower(key)
 		s.coders[key] = append(s.coders[key], coder{receiver, s.statements(function.Body.List)})
 	}
+}
+
+// addParts takes the list of the formats that first had each of the state's parts, which its coder goes by.
+func (s *source) addParts(declaration ast.Decl) {
+	const name = "storedSince"
+	if !mentions(declaration, name) {
+		return
+	}
+	ast.Inspect(declaration, func(node ast.Node) bool {
+		if list, is := node.(*ast.CompositeLit); is {
+			older := slices.DeleteFunc(slices.Clone(list.Elts), func(first ast.Expr) bool { return formatIn(first) > s.format })
+			s.coders[name] = []coder{{statements: []string{fmt.Sprint(len(older), " parts")}}}
+		}
+		return true
+	})
 }
 
 func mentions(node ast.Node, name string) (found bool) {
