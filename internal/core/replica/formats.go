@@ -36,10 +36,11 @@ func (f *formats) follow() error {
 	return nil
 }
 
-// understands reports whether an envelope is in a format that this release writes. Any other is dropped.
+// understands reports whether to take an envelope. One in a format that this release no longer writes shows that the cluster is too old
+// to join, unless its sender has not been admitted. That may be a gateway or an empty node, which learns the format from the answer.
 func (f *formats) understands(envelope *wire.Envelope) bool {
 	newest := f.config.Release.Newest
-	if envelope.IsIn(wire.OldestFormat, newest) {
+	if envelope.IsIn(wire.OldestFormat, newest) || envelope.Standing != wire.Proven && envelope.IsIn(wire.BaseFormat, newest) {
 		return true
 	}
 	if f.now >= f.warnAt {
@@ -54,10 +55,12 @@ func (f *formats) understands(envelope *wire.Envelope) bool {
 	return false
 }
 
-// hear takes no relay's word on a replica, and no word from a node that may have been founded by mistake.
+// hear takes no word from a node that has not been admitted, or from a relay that this node does not copy from.
 func (f *formats) hear(envelope *wire.Envelope) {
-	if envelope.Format > f.heard && envelope.Standing == wire.Proven && !envelope.Founding.Contradicts(f.node.Founding()) &&
-		(f.config.Node.IsRelay() || !envelope.From.IsRelay()) {
+	if envelope.Format <= f.heard || envelope.Standing != wire.Proven || envelope.Founding.Contradicts(f.node.Founding()) {
+		return
+	}
+	if uplink := f.node.Tree().Uplink(); !envelope.From.IsRelay() || uplink != nil && uplink.Source() == envelope.From {
 		f.heard = envelope.Format
 	}
 }

@@ -18,7 +18,7 @@ const (
 // Envelope carries a Body from one run of a replica to one run of another.
 type Envelope struct {
 	// Format is the cluster's, as far as the sender knows, and the rest is coded in it. Of one in a format that this release does
-	// not write, only From and To are decoded.
+	// not know, only From and To are decoded.
 	Format          Format
 	From            NodeID
 	FromIncarnation Incarnation
@@ -129,7 +129,7 @@ func (e *Envelope) Fields(c *Codec) {
 	Uint(c, &e.Format)
 	Uint(c, &e.From)
 	Uint(c, &e.To)
-	if c.format = e.Format; c.decoding && !e.IsIn(OldestFormat, NewestFormat) {
+	if c.format = e.Format; c.decoding && !e.IsIn(BaseFormat, NewestFormat) {
 		c.Skip(c.remaining())
 		e.Body = new(PeerStatus)
 		return

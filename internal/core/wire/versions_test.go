@@ -50,3 +50,27 @@ func TestAnAddedFieldIsZeroFromASenderThatLacksIt(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheEndsOfAnEnvelopeOfALaterFormatAreDecoded(t *testing.T) {
+	later := &Envelope{Format: NewestFormat + 1, From: 2, To: 3, Term: 9, Body: &Fetch{}}
+	got, err := Decode(Encode(nil, &grown{later, "anything"}))
+	if envelope, _ := got.(*Envelope); err != nil || envelope.Format != later.Format || envelope.From != 2 || envelope.To != 3 || envelope.Term != 0 {
+		t.Errorf("it came back as %+v, %v", got, err)
+	}
+}
+
+// gainer has a field of the format after BaseFormat.
+type gainer struct{ added uint8 }
+
+func (g *gainer) Fields(c *Codec) {
+	if c.Since(BaseFormat + 1) {
+		Uint(c, &g.added)
+	}
+}
+
+func TestAGatedFieldIsWrittenOnlyWhereItsFormatIsStated(t *testing.T) {
+	value := &gainer{7}
+	if len(Marshal(nil, value))+len(MarshalVersion(nil, BaseFormat, value)) != 0 || len(MarshalVersion(nil, BaseFormat+1, value)) != 1 {
+		t.Error("the gate does not hold")
+	}
+}

@@ -20,7 +20,7 @@ There were five versions (messages, frames, directory, state, seed), and a codec
 | What of a silent node? | A member or an enrolled relay holds it up. A gateway does not: the log has no record of it, and it has nothing to lose. | A majority is enough. An operator who had taken one replica back would then lose the way back on all. |
 | A node goes back just as the leader decides | It stops at the command, or ignores the new envelopes, and says why. | A first round in which each node promises on disk not to go back. That only moves the refusal to its start. |
 | Where does a new cluster get its format? | From its first leader's first frame. | From `found`, by way of the manifest. That was built first. But a directory that is founded by mistake with the new release, and then rebuilt, would have finalized the cluster once it led. From the founders' state: a replay from the log's start would not know it. |
-| How does a gateway learn it? | From the envelopes of an admitted node. So does an empty replica, which must, or the next release would ignore it. | |
+| How does a gateway learn it? | From the envelopes of an admitted node. So does an empty replica, which must, or the next release would ignore it. | At first every envelope in too old a format was dropped. A gateway that went back in the next upgrade would have begun in that format, and never been answered. Now only an admitted sender's are. |
 
 **Rows cannot gain fields.** They lie encoded in memory and in files whose hashes replicas compare, and the snapshot copies them as they are. To gate a field there, each snapshot before finalizing
 would have to encode every row again, and each file would need a version. A new table does the same job, so that was left until a change needs it.

@@ -1,0 +1,62 @@
+package lockstep
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/wire"
+)
+
+// ofOldRelease starts a cluster whose nodes are held to the older format.
+func ofOldRelease(t *testing.T) (c *Cluster, leader *Member) {
+	c = withRelay(t, wire.FirstRelay, func(config *replica.Config) { config.Release.Newest = wire.OldestFormat })
+	return c, c.Members[c.Members[0].Status().Leader-1]
+}
+
+func TestAFormatThatTheLeaderLacksIsRefused(t *testing.T) {
+	c, leader := ofOldRelease(t)
+	results, err := c.Write(&wire.FinalizeRequest{Format: wire.OldestFormat + 1})
+	if require(t, err); results[0].Code != wire.Unsafe || leader.Status().Format != wire.OldestFormat {
+		t.Errorf("the answer is %+v, and the format %d", results[0], leader.Status().Format)
+	}
+}
+
+func TestAnOldNodeInAFinalizedClusterIgnoresItsPeersOrStops(t *testing.T) {
+	c := withRelay(t, wire.FirstRelay, func(config *replica.Config) {
+		if config.Node.IsRelay() {
+			config.Release.Newest = wire.NewestFormat - 1
+		}
+	})
+	if late := c.Members[3]; !late.Posted[notice.FormatUnknown] || late.Status().Entries > 0 {
+		t.Errorf("it has %d entries, and has posted %v", late.Status().Entries, late.Posted)
+	}
+	// A peer that has yet to apply the new format sends the frame that sets it in an envelope of the old one.
+	c.Alter = func(envelope *wire.Envelope) { envelope.Format = wire.NewestFormat - 1 }
+	if err := c.Wait(5 * time.Second); !errors.Is(err, replica.ErrOutdated) {
+		t.Errorf("it met the newer format in the log, and ended with %v", err)
+	}
+}
+
+// laterWrite is one that the next format adds.
+type laterWrite struct{ *wire.ClientRequest }
+
+func (laterWrite) FirstFormat() wire.Format { return wire.OldestFormat + 1 }
+
+func TestAWriteOfTheNextFormatIsNotPassedToTheLeader(t *testing.T) {
+	c, _ := ofOldRelease(t)
+	relay := c.Members[3]
+	c.Alter = func(envelope *wire.Envelope) {
+		if forward, is := envelope.Body.(*wire.Forward); is && forward.Probe == 0 {
+			t.Error("it was forwarded")
+		}
+	}
+	relay.Submit(laterWrite{&wire.ClientRequest{Route: wire.Route{ID: 1}}})
+	require(t, c.Wait(time.Second))
+	if results := relay.Results(); len(results) != 1 || results[0].Code != wire.Unsafe || !strings.Contains(results[0].Detail, "finalize") {
+		t.Errorf("the answers are %+v", results)
+	}
+}
