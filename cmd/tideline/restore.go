@@ -270,6 +270,9 @@ func describeLoss(out io.Writer, salvage *rescue.Salvage, options host.Rescue) {
 	if salvage.Uncertain > 0 {
 		fmt.Fprintf(out, "         The only exceptions are any that are among those last %d, which nothing here can tell.\n", salvage.Uncertain)
 	}
+	if users := salvage.LaterUsers(); len(users.Put)+len(users.Remove) > 0 {
+		fmt.Fprintf(out, "USERS    are as the old leader last noted them in the archive: %d added or changed since that index, and %d removed.\n", len(users.Put), len(users.Remove))
+	}
 	clients := "of the old cluster must be restarted. Native ones are turned away; Kafka's cannot be, so stop them first."
 	if options.IsRehearsal {
 		clients = "must name the rehearsal's ID: in --cluster, Config.Cluster, the header Tideline-Cluster, or Kafka's client.id."

@@ -19,6 +19,8 @@ type Base struct {
 	Disks      wire.Disks
 	// SeededFloor is what a rescue has chosen for the cluster's first frame, or 0.
 	SeededFloor wire.Floor
+	// SeededCommands are what else it has for that frame.
+	SeededCommands []wire.Command
 	// NewlyUnconfirmed says that a snapshot records an unconfirmed election of which its receiver did not know.
 	NewlyUnconfirmed bool
 }
@@ -28,6 +30,7 @@ type Log struct {
 	base        wire.LogID     // Where frames[0] starts.
 	baseDigest  wire.Digest128 // Of the frame that ends there, or 0 if that is not known.
 	seededFloor wire.Floor
+	seeded      []wire.Command
 	baseEntries wire.Index // The index that it starts at.
 	frames      []cached
 	total       int // Bytes of all frames ever added and not truncated.
@@ -56,7 +59,7 @@ func NewLog(base Base, frames []wire.Frame, commit wire.Position) *Log {
 	l := &Log{
 		base: base.LogID, baseEntries: base.Entries, commit: base.LogID, history: slices.Clone(base.History),
 		committedMembership: base.Membership, baseDigest: base.Digest, committedRuns: base.Runs, runs: base.Runs,
-		committedDisks: base.Disks, disks: base.Disks, seededFloor: base.SeededFloor,
+		committedDisks: base.Disks, disks: base.Disks, seededFloor: base.SeededFloor, seeded: base.SeededCommands,
 	}
 	l.setMembership(base.Membership, 0)
 	for _, frame := range frames {

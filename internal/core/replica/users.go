@@ -17,6 +17,7 @@ type userChanges struct {
 	plannedIn    wire.Term
 	plannedAfter wire.LogID
 	importAt     time.Duration
+	held         []heldAnswer
 }
 
 // importUsers has the leader put the users of its file in the log, once for each generation. After an upgrade it logs a change of no user,
@@ -56,4 +57,38 @@ func decideUsers(r *router, request *wire.UsersRequest, hasRoom bool, frameBytes
 	planned.plannedIn, planned.plannedAfter = r.writes.term, users.Version
 	planned.roll = access.NewRoll(users.With(change, wire.LogID{}), nil)
 	return state.Decision{Command: change}
+}
+
+// heldAnswer is that to a change which may take access away. It waits for the archive's note of the users, so that a rescue
+// undoes no revocation that was answered. An archive that fails or is slower than longestNoteWait holds up nothing.
+type heldAnswer struct {
+	write  stretch
+	result wire.Result
+	after  wire.Position
+	until  time.Duration
+}
+
+const longestNoteWait = 2 * time.Second
+
+// holdsAnswer reports whether it has taken over the answer to a write whose round has committed.
+func holdsAnswer(r *router, d *decided, result *wire.Result, committed wire.Position) bool {
+	if d.rare == nil || !r.config.HasArchive || result.Code != wire.OK {
+		return false
+	}
+	request, isUsers := d.whole(0).(*wire.UsersRequest)
+	if !isUsers || request.Change.Imports != 0 || request.Aspect == wire.Grants || request.Aspect == wire.UserQuotas {
+		return false
+	}
+	r.writes.users.held = append(r.writes.users.held, heldAnswer{d.stretch, *result, committed, r.now + longestNoteWait})
+	return true
+}
+
+func releaseAnswers(r *router) {
+	for held := &r.writes.users.held; len(*held) > 0; *held = (*held)[1:] {
+		first := (*held)[0]
+		if r.now < first.until && (r.state.IsLent() || r.state.LogID.End < first.after || r.upkeep.IsNotingUsers()) {
+			return
+		}
+		r.answer(first.write, first.result)
+	}
 }

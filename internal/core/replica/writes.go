@@ -102,6 +102,7 @@ func (r *router) advanceWrites() {
 		r.abandonRounds()
 	}
 	r.answerRetries()
+	releaseAnswers(r)
 	if w.planner == nil && r.node.Accepting() {
 		r.owner.applyAll()
 		limits := r.config.Limits

@@ -20,6 +20,16 @@ type Succession struct {
 	// SeededFloor is for its first frame. It lies above the numbers of all predecessors, even those that left no frame.
 	SeededFloor wire.Floor
 	Partings    wire.Partings
+	// LaterUsers is for that frame too. It is what the lost part of the log did to the users.
+	LaterUsers wire.ChangeUsers
+}
+
+// SeededCommands is those for the cluster's first frame.
+func (s *Succession) SeededCommands() []wire.Command {
+	if change := s.LaterUsers; len(change.Put)+len(change.Remove) > 0 {
+		return []wire.Command{&change}
+	}
+	return nil
 }
 
 func (s *Succession) code(c *wire.Codec) {
@@ -27,6 +37,7 @@ func (s *Succession) code(c *wire.Codec) {
 	if wire.Uint(c, &s.Sponsor); c.Since(7) {
 		wire.Uint(c, &s.SeededFloor)
 		wire.List(c, (*[]wire.Parting)(&s.Partings))
+		s.LaterUsers.Fields(c)
 	}
 }
 

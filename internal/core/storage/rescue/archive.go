@@ -80,7 +80,7 @@ func fromArchive(archive store.Archive, cluster wire.ClusterID, window wire.Segm
 		return nil, salvage.unrecordable
 	}
 	salvage.anchored = s.anchoredReplicas(cluster)
-	return salvage, nil
+	return salvage, salvage.findUsersNotes(s)
 }
 
 // salvageAll turns to a state that is ahead of the archive, if a replay leaves segments out.

@@ -65,6 +65,7 @@ type Salvage struct {
 	anchored   []store.Owner // Those of which the archive has an anchor.
 	haltedBy   string        // The Damage that ended a replay, if any.
 	roots      roots
+	usersNotes []laterNote
 	withheld   []wire.Segment // Whole on the survivors, and not put back since they could not be checked.
 	commit     wire.Position  // How far its own frames and disk say that it is committed.
 	replayed   wire.Position  // Where the state that it started from ends, and the survivors' frames were followed from.

@@ -97,6 +97,7 @@ func (s *Salvage) Seed(cluster wire.ClusterID, members []wire.Member) *Seed {
 	partings := s.partings()
 	s.State.Succeed(cluster, wire.Membership{Members: members})
 	s.State.Predecessors, s.State.SeededFloor, s.State.Partings = s.Predecessors, floor, partings
+	s.State.LaterUsers = s.LaterUsers()
 	if s.recordedAs.number == 0 && len(s.holders) > 0 {
 		s.State.Sponsor = heirOf(s.holders[len(s.holders)-1], s.holders, members)
 	}

@@ -48,12 +48,13 @@ func (r roots) objects() (objects []hashed) {
 }
 
 // TakesArchivesWord reports whether anything is kept that only a signature could show to be the cluster's.
-func (s *Salvage) TakesArchivesWord() bool { return len(s.roots.objects()) > 0 }
+func (s *Salvage) TakesArchivesWord() bool { return len(s.roots.objects())+len(s.usersNotes) > 0 }
 
 // CheckSignatures lists in Unsigned each object that was taken on the archive's word, and that no replica has signed.
 // Nothing in the archive can excuse one, since a forger could write that too.
 func (s *Salvage) CheckSignatures(verify Verify) error {
-	if !s.TakesArchivesWord() {
+	s.Unsigned = nil
+	if s.checkUsersNotes(verify); len(s.roots.objects()) == 0 {
 		return nil
 	}
 	shelf := s.roots.shelf
@@ -65,7 +66,6 @@ func (s *Salvage) CheckSignatures(verify Verify) error {
 	if s.State.LogID.End < shelf.tracedFrom {
 		signers = []wire.ClusterID{s.Cluster}
 	}
-	s.Unsigned = nil
 	for _, object := range s.roots.objects() {
 		flaw, err := shelf.checkSigned(object, signersOf(object.name, signers), verify)
 		if err != nil {

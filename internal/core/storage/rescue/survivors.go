@@ -115,7 +115,9 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 		}
 		best.State.Predecessors = slices.Concat(best.State.Predecessors, saved.Predecessors)
 	}
-	best.findPredecessors(wreck.Archive)
+	if best.findPredecessors(wreck.Archive); shelf != nil {
+		err = errors.Join(err, best.findUsersNotes(shelf))
+	}
 	if log := best.State; wreck.Archive == nil && log.Archived > log.Deleted {
 		best.damaged("segments %d to %d were archived, and the config has no [archive]", log.Deleted, log.Archived-1)
 	}

@@ -130,6 +130,6 @@ func (u *Upkeep) join(snapshot installed, r *receiving) {
 func Base(s *state.State) raft.Base {
 	return raft.Base{
 		LogID: s.LogID, Digest: s.Digest, Entries: s.Entries(), History: s.History, Membership: s.Membership, Runs: s.Runs, Disks: s.Disks,
-		SeededFloor: s.SeededFloor,
+		SeededFloor: s.SeededFloor, SeededCommands: s.SeededCommands(),
 	}
 }

@@ -27,7 +27,7 @@ func (u *Upkeep) SealIsDue() bool {
 }
 
 // haste has a segment sealed sooner for one kind of removal, which a restore would undo. Each kind has an allowance of its own,
-// so that endless trims neither shred the log nor delay a user's removal. See journal/bugs/archive/K33-a-restore-undoes-removals.md.
+// so that endless trims neither shred the log nor delay a topic's deletion. See journal/bugs/archive/K33-a-restore-undoes-removals.md.
 type haste struct {
 	latest wire.Position // Within or at the end of the last frame with such a removal.
 	sealAt time.Duration // For that frame's segment.
@@ -43,9 +43,8 @@ const (
 
 func (u *Upkeep) noteRemovals() {
 	wait := min(longestHaste, u.config.SealAfter/hasteRest)
-	u.revocations.note(&u.State.Users)
 	for kind, latest := range [len(u.hastes)]wire.Position{
-		u.revocations.latest, u.State.Users.Version.End, u.State.Cleaning.LastDeletion, u.State.Cleaning.LastRemoval,
+		u.State.Users.Version.End, u.State.Cleaning.LastDeletion, u.State.Cleaning.LastRemoval,
 	} {
 		u.hastes[kind].note(latest, u.now, wait)
 	}
@@ -58,36 +57,6 @@ func (h *haste) note(latest wire.Position, now, wait time.Duration) {
 		h.paidAt = min(max(h.paidAt, now)+rest, now+(hastesAtOnce+1)*rest) // Segments that fill by themselves run up no debt.
 	}
 	h.latest = latest
-}
-
-// revocations finds the changes of users that take access away, so that the others cannot use up their allowance.
-type revocations struct {
-	users  wire.Users // As last seen.
-	latest wire.Position
-}
-
-func (r *revocations) note(users *wire.Users) {
-	if users.Version == r.users.Version {
-		return
-	}
-	if slices.ContainsFunc(r.users.All, func(was *wire.User) bool { return isRevoked(was, users.Find(was.Name)) }) {
-		r.latest = users.Version.End
-	}
-	r.users = *users
-}
-
-// isRevoked reports whether a user is gone, or has lost a password or an item of its rights.
-func isRevoked(was, is *wire.User) bool {
-	if is == nil || is == was {
-		return is == nil
-	}
-	replaced := func(was, is wire.Verifier) bool { return was.StoredKey != "" && was.StoredKey != is.StoredKey }
-	narrowed := func(was, is []string) bool {
-		kept := slices.Sorted(slices.Values(is))
-		return slices.ContainsFunc(was, func(item string) bool { _, found := slices.BinarySearch(kept, item); return !found })
-	}
-	return was.AddedAfter != is.AddedAfter || replaced(was.Scram256, is.Scram256) || replaced(was.Scram512, is.Scram512) ||
-		narrowed(was.Read, is.Read) || narrowed(was.Append, is.Append) || narrowed(was.Admin, is.Admin) || narrowed(was.Groups, is.Groups)
 }
 
 // shrinker cuts the files of short segments down to what they hold. Each was allocated whole, so a trickle of entries would

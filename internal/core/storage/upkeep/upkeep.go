@@ -9,6 +9,7 @@
 //   - scrub.go reads the disk to find damage before a reader does, and disk_check.go before and after a replica is removed.
 //   - archive.go copies sealed segments to the archive, and has the log record that they are there. orders.go shares that out.
 //     identity.go has the log say which archive that is, and drop.go checks a segment there before a disk gives it up.
+//     users_note.go puts each change of users there at once.
 //     sealing.go ends a quiet log's segments by age, and reach.go says how far a restore would get. Package scrub reads the archive back from then on.
 //   - deletion.go gives up old segments that have no archive, as far as every voter's settings allow.
 //     measure.go finds out for it the sizes that an earlier release did not record. expiry.go does the like for the archive.
@@ -98,8 +99,8 @@ type Upkeep struct {
 	scrubber    *scrub.Scrubber
 	archiving   archiving
 	changes     changes
-	hastes      [4]haste
-	revocations revocations
+	hastes      [3]haste
+	noting      noting
 	shrinker    shrinker
 	rehashing   rehashing
 	adopting    adopting
@@ -220,6 +221,7 @@ func (u *Upkeep) Advance() {
 	if u.config.SealAfter > 0 || u.State.Cleaning.Erasures.Cut > 0 { // The cleaner seals short segments too.
 		u.shrinker.advance(&u.Parts, u.fillable().Segment(), u.config.SegmentBytes, u.now)
 	}
+	u.noting.advance(u)
 	u.orderUploads()
 	u.hashEarlier()
 	u.lookForMarker()
