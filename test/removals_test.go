@@ -389,7 +389,7 @@ func TestTheLastEntriesAreFoundBehindRemovedOnes(t *testing.T) {
 	c.appendLines(1, 20).done()
 	all := strings.SplitAfter(c.command("", "read", "--linearizable").done(), "\n")
 	c.command("", "erase", "s", "--from", "10", "--until", "19").done()
-	for _, flags := range [][]string{{"--last", "3"}, {"--last", "3", "--stream", "s"}} {
+	for _, flags := range [][]string{{"--last", "3"}, {"--last", "3", "--stream", "s"}, {"--last", "3", "--stream", "s", "--stale"}} {
 		if said := c.command("", append([]string{"read"}, flags...)...).done(); said != all[8]+all[9]+all[19] {
 			t.Errorf("%v said %q", flags, said)
 		}

@@ -37,6 +37,11 @@ func TestAnOldCopyPassesForWholeOnlyIfTheReadAsksForIt(t *testing.T) {
 			t.Errorf("%+v gave %v: %v", query, got, err)
 		}
 	}
+	for _, flags := range [][]string{{"--stale"}, {"--stale", "--stream", "s"}, {"--node", fmt.Sprint(replicas[0].ID()), "--topic", "s"}} {
+		if said := c.command("", append([]string{"read", "--last", "1"}, flags...)...).done(); said != "old\n" {
+			t.Errorf("--last with %v gave %q", flags, said)
+		}
+	}
 	c.start(replicas[1:]...)
 	for _, node := range nodes {
 		eventually(t, fmt.Sprint("node ", node.ID(), " answers again"), func() bool { return a.call(node, "GET /v1/read", "").status == 200 })

@@ -71,7 +71,7 @@ func aimAtLast(ctx context.Context, log *client.Client, query *client.Query, cou
 	}
 	var indexes []uint64
 	for _, tail := range tails {
-		tail.Until, tail.Node, tail.Linearizable = end, query.Node, query.Linearizable
+		tail.Until, tail.Node, tail.Linearizable, tail.Stale = end, query.Node, query.Linearizable, query.Stale
 		found, err := tail.lastIndexes(ctx, log, count)
 		if err != nil {
 			return err
@@ -95,6 +95,9 @@ type tail struct {
 
 // tailsOf gives one for each stream that a query reads, and where the log ends.
 func tailsOf(ctx context.Context, log *client.Client, query client.Query) (tails []tail, logEnd uint64, err error) {
+	if (query.Stale || query.Node != 0) && !query.Linearizable {
+		return localTail(ctx, log, query)
+	}
 	for _, name := range query.Topics {
 		topic, err := log.Topic(ctx, name)
 		if err != nil {
@@ -114,6 +117,22 @@ func tailsOf(ctx context.Context, log *client.Client, query client.Query) (tails
 		tails = []tail{{end: end.Index, at: client.AtIndex}}
 	}
 	return tails, end.Index, err
+}
+
+// localTail needs no majority, which the ends of streams do. It looks back by index, and so may read more.
+func localTail(ctx context.Context, log *client.Client, query client.Query) (tails []tail, logEnd uint64, err error) {
+	query.From, query.Until, query.Follow = client.AtEnd(), 0, false
+	reader, err := log.Open(ctx, query)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer reader.Close()
+	for _, err := range reader.All(ctx) {
+		if err != nil {
+			return nil, 0, err
+		}
+	}
+	return []tail{{query, reader.Position(), client.AtIndex}}, reader.Position(), nil
 }
 
 // lastIndexes finds so many entries, or all that are left. Any may have been removed, so it looks back over longer and longer spans.

@@ -225,7 +225,7 @@ func (d *disaster) carryOn(salvage *rescue.Salvage, owed wire.Position) error {
 	if err := d.rehearsals.checkSuccessor(&next, oldest, kept, d.ledger.IndexAt(owed), salvage.State.LogID.End); err != nil {
 		return err
 	}
-	return cmp.Or(d.checkOldPlaces(&next), d.checkAbandonedSeed(&next), d.checkCopiedSeed(seed))
+	return cmp.Or(d.checkRescuedUsers(&next, salvage.State.LogID), d.checkOldPlaces(&next), d.checkAbandonedSeed(&next), d.checkCopiedSeed(seed))
 }
 
 func (re *rehearsals) copyArchive() store.Archive {

@@ -1747,3 +1747,9 @@ Looser: it rose from 83,000 statements to 86,000, by [a cost that was measured](
 
 `TestBadMessagesAreExplainedAndHarmNobody` sent a `Hello` of version 99 and wanted a refusal. Such a client is [now served](../decisions/operating/rolling-upgrades.md), so it sends version 9.
 `TestAMessageWithAFlippedBitOrCutShortIsRefused` cuts a `Status` only short of the list that the release before does not send.
+## A removed user is looked for in the restored cluster
+
+`TestARestoreBringsBackNoRemovedUserThoughManyWereJustAdded` looked at the salvaged state. The removal now comes from [a note](../bugs/archive/K33-a-restore-undoes-removals.md#2027-01-10-a-note-of-the-users), in the new cluster's first frame,
+so the test founds that cluster and looks there. Its changes and their timing are the same.
+
+`TestAMessageWithAFlippedBitOrCutShortIsRefused` lets a `Pong` lack its last byte, which is a field that an older release does not send.

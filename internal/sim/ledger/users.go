@@ -27,6 +27,18 @@ func (v UsersVersion) Is(users wire.Users) bool {
 	})
 }
 
+// IsCarriedOnBy is Is for a rescued cluster, whose positions are its own.
+func (v UsersVersion) IsCarriedOnBy(users wire.Users) bool {
+	users.Version, users.All = v.LogID, slices.Clone(users.All)
+	for i, has := range users.All {
+		if was := v.byName[has.Name]; was != nil {
+			users.All[i] = new(*has)
+			users.All[i].AddedAfter = was.AddedAfter
+		}
+	}
+	return v.Is(users)
+}
+
 // UsersHistory is every version, oldest first.
 type UsersHistory []UsersVersion
 

@@ -1,6 +1,8 @@
 # K33: a restore undoes the latest removals
 
-2027-01-09. **Narrowed, and open.** Found by reading the manual and [the journal](../../decisions/archive/archive-retention.md).
+**Current.** A signed note keeps every change of users through a rescue, unless the archive was down. Removals of records can still be undone.
+
+2027-01-09. Found by reading the manual and [the journal](../../decisions/archive/archive-retention.md).
 
 **How it showed.** A topic that was deleted 5 s before the disaster came back. On real processes, a user who was removed 2 s before it read the restored log.
 
@@ -56,3 +58,23 @@ where it allows 20. Keeping the allowance would make each answer wait for up to 
 The second is the cure. K33 is still open.
 
 The code of that attempt is kept as [a patch](K33-answer-once-archived.patch).
+
+## 2027-01-10: a note of the users
+
+That cure is built for users, which are the part that lets somebody in. They need none of the hard parts above: the table is small, whole in every state, and names no offsets.
+
+- The leader puts the whole table in the archive at each change that is not yet archived (`upkeep/users_note.go`). It goes by the state alone, so a new leader owes what the last one did.
+- The answer waits for that upload, and for no seal. It waits 2 s at most, and not at all after an upload has failed, since an outage of the archive must not make a revocation look failed. Kafka's grants and quotas never wait.
+- A rescue takes the latest note beyond its log (`rescue/users.go`). The new cluster's first frame logs the difference, so no node ever serves the old users.
+
+| option | verdict |
+| --- | --- |
+| Change the users in the seed's state | No frame would record it, so a later replay of the archive would get other users. Not built. |
+| Take only removals from the note | If the lost part had added one admin and removed another, none would be left. Not built. |
+| One object for the cluster | A deposed leader's late upload would replace a newer note. Each replica has its own, so none is ever deleted either. |
+| Upload the open segment as far as it is committed | It would cover records too. But a seed's frames must be in a whole segment or on a survivor, and an erasure would have more objects to find. Not built. |
+
+A note with a bad signature is never used, even with `--trust-unsigned`, since it could name any password. Whoever can delete a note can still undo its changes, as with a segment.
+The separate allowance of seals for revocations has gone. Each change costs one upload of the table, which is 8 MiB at most. It was not timed on real processes.
+
+**Tests.** `TestARescueUndoesNoChangeOfUsersThatWasAnswered`, `TestARescueTakesNoForgedNoteOfUsers` and `TestAUserIsRemovedAtOnceWhileTheArchiveIsDown`. Each of the simulator's rescues checks the new cluster's users, and `rescue-undoes-a-revocation` is planted.
