@@ -66,7 +66,7 @@ func (r *router) takeWrite(s *session, w stretch) {
 	if request, isAppend := w.whole(0).(*wire.AppendRequest); isAppend && request.ToTopic {
 		s.date(&request.RetryHints)
 		r.fillInSighting(s, request)
-	} else if change, isTopic := w.whole(0).(*wire.TopicRequest); isTopic {
+	} else if change, isTopic := w.whole(0).(*wire.TopicRequest); isTopic && !change.Ticket.Shared {
 		r.exposures.add(w.origin().connection, change)
 	}
 	r.admit(w, r.now-s.openedAt <= youngConnection)

@@ -56,6 +56,7 @@ func TestAnAppendBringsBackNoOffsetOfAStreamThatAnEarlierReleaseDeleted(t *testi
 	l.commands = append(l.commands, &wire.Trim{Stream: "s", Before: 2, Deletes: true}) // As 0.1.0 logged it, with no Birth.
 	l.restart()
 	l.requireOffset("s", wire.NoOffset)
+	l.expect(wire.Busy, appendTo("s", "writer", 3, wire.Record{}))
 	l.commands, _ = l.planner.Cold().DropHiddenOffsets(1 << 20)
 	l.expect(wire.OK, appendTo("s", "writer", 3, wire.Record{}))
 	if l.commit(); len(l.state.CommittedOffsets("g")) > 0 {
@@ -70,6 +71,7 @@ func TestAGrowthBringsBackNoOffsetOfAPartitionThatAnEarlierReleaseDeleted(t *tes
 	l.commit()
 	l.commands = append(l.commands, &wire.SetTopic{Name: "o", Topic: wire.Topic{Partitions: 1, Starts: make([]wire.Offset, 2)}}) // As 0.1.0 left it.
 	l.restart()
+	l.expect(wire.Busy, &wire.TopicRequest{Action: wire.GrowTopic, Name: "o", Partitions: 2})
 	l.commands, _ = l.planner.Cold().DropHiddenOffsets(1 << 20)
 	l.expect(wire.OK, &wire.TopicRequest{Action: wire.GrowTopic, Name: "o", Partitions: 2})
 	if l.commit(); len(l.state.CommittedOffsets("g")) != 1 || l.state.CommittedOffsets("g")[0].Partition != 0 {

@@ -38,9 +38,9 @@ const familiarPerCached = 8
 // looksPerBlock makes a familiar stream's block at most a quarter larger, or later, than another's.
 const looksPerBlock = 4
 
-// streamsMayChange reports whether a planned command may bring a stream rules, an end or another slot.
+// streamsMayChange reports whether a planned command may bring a stream rules, an end or another slot, or has reserved it.
 func (p *Planner) streamsMayChange() bool {
-	return p.topics.MayChange() || len(p.trims)+len(p.expiring) > 0 || p.tickets.HoldsAny() || p.isTurning
+	return p.topics.MayChange() || len(p.trims)+len(p.expiring) > 0 || p.tickets.HoldsAny() || p.isTurning || p.txns.ReservesAny()
 }
 
 // settle forgets the streams that a command may have changed. Until then streamsMayChange has stood for that.

@@ -8,7 +8,50 @@ import (
 // hiddenOffsets is a leader's one pass over the groups, for offsets in partitions that 0.1.0 deleted. That release only hid them, so an
 // append or a growth that brought the partition back would bring them back too. Its commands must replay as they did, so the drop is
 // logged now. See journal/bugs/kafka/t-ops-4-offsets-that-an-earlier-release-hid.md.
-type hiddenOffsets struct{ slot int }
+type hiddenOffsets struct {
+	slot   int
+	isDone bool
+}
+
+// mayRevive reports whether a stream is a partition that 0.1.0 deleted, in which some group may still have an offset.
+// Every later deletion gives the topic a Birth.
+func (h *hiddenOffsets) mayRevive(p *Planner, stream string) bool {
+	if h.isDone = h.isDone || h.slot >= p.state.Groups.Slots(); h.isDone {
+		return false
+	}
+	topic, partition, isPartition := wire.StreamPartition(stream)
+	if !isPartition {
+		return false
+	}
+	if row, _, exists := p.topics.Row(topic); exists {
+		wasDeleted := row.Birth == 0 && int(row.Partitions) <= partition && partition < len(row.Starts)
+		return wasDeleted && p.state.Knows(topic) && partition >= int(p.topic(topic).Partitions)
+	}
+	if !p.Cold().mayHaveEnded() || !p.state.Knows(stream) {
+		return false
+	}
+	life := p.Cold().lifeOf(table.KeyOf(stream))
+	return life.deleted && life.birth == 0
+}
+
+// refuseRevival puts off a write to such a stream until the pass is over, and otherwise returns nil.
+func (h *hiddenOffsets) refuseRevival(p *Planner, batches []wire.StreamBatch) *wire.Result {
+	for i := 0; i < len(batches) && !h.isDone; i++ {
+		if h.mayRevive(p, batches[i].Stream) {
+			return new(wire.Refusal(wire.Busy, "the groups' offsets in %q, which an earlier release deleted, are being dropped", batches[i].Stream))
+		}
+	}
+	return nil
+}
+
+// refuseGrowth is the same for a request that would bring such a partition back.
+func (h *hiddenOffsets) refuseGrowth(p *Planner, request *wire.TopicRequest) *wire.Result {
+	if request.Action != wire.GrowTopic || h.isDone {
+		return nil
+	}
+	row, _, _ := p.topics.Row(request.Name)
+	return h.refuseRevival(p, []wire.StreamBatch{{Stream: wire.PartitionStream(request.Name, int(max(row.Partitions, 1)))}})
+}
 
 // DropHiddenOffsets plans the next few groups' drops. It stops at a group that needs rows, and returns those that must be fetched.
 func (c ColdPlan) DropHiddenOffsets(maxBytes int) (commands []wire.Command, unknown []string) {

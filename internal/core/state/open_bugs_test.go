@@ -37,7 +37,7 @@ func TestARetryWithoutIdempotenceIsNotSavedTwice(t *testing.T) {
 }
 
 func TestAnAppendAmongATransactionsPiecesMovesNoPromisedOffset(t *testing.T) {
-	bug, l := knownbug.Expect(t, "K16"), newLeader(t, New(wire.Membership{}), roomyLimits())
+	l := newLeader(t, New(wire.Membership{}), roomyLimits())
 	l.createTopic("changelog", 1)
 	c := l.initTxn("writer")
 	c.step(wire.OK, wire.ExtendTxn, "changelog")
@@ -49,7 +49,12 @@ func TestAnAppendAmongATransactionsPiecesMovesNoPromisedOffset(t *testing.T) {
 	c.step(wire.Busy, wire.CommitTxn)
 	l.commit()
 	l.expect(wire.OK, l.planner.Txns().NextPiece())
-	if rival := l.decide(appendTo("changelog", "", 0, wire.Record{})); rival.Code == wire.OK {
-		bug.Errorf("another writer got offset %d, which the transaction was promised", rival.Offset)
+	l.expect(wire.Busy, appendTo("changelog", "", 0, wire.Record{}))
+	l.expect(wire.OK, appendTo("another", "", 0, wire.Record{}))
+	l.restart()
+	l.expect(wire.Busy, appendTo("changelog", "", 0, wire.Record{}))
+	l.expect(wire.OK, l.planner.Txns().NextPiece())
+	if rival := l.decide(appendTo("changelog", "", 0, wire.Record{})); rival.Code != wire.OK || rival.Offset != 2 {
+		t.Errorf("after the last piece another writer got %+v", rival)
 	}
 }

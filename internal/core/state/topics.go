@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
@@ -93,6 +94,9 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 	if request.Action == wire.TrimTopic {
 		return p.trimPartition(request, hasRoom)
 	}
+	if refusal := p.hiddenOffsets.refuseGrowth(p, request); refusal != nil {
+		return Decision{Result: *refusal}
+	}
 	return p.Decide(request, 0, hasRoom)
 }
 
@@ -101,6 +105,9 @@ func (s *State) Partitions(topic string) int { return int(s.topic(topic).Partiti
 
 // mayBeScreened reports whether checkPolicies could refuse a batch for a stream.
 func (p *Planner) mayBeScreened(stream string) bool {
+	if p.txns.IsReserved(stream) || p.hiddenOffsets.mayRevive(p, stream) {
+		return true
+	}
 	if !p.topics.MayScreen() && !p.tickets.HoldsAny() {
 		return false
 	}
@@ -113,7 +120,11 @@ func (p *Planner) checkPolicies(request *wire.AppendRequest, batches []wire.Stre
 	if refusal := p.Cold().refuseClosed(batches); refusal != nil {
 		return refusal
 	}
-	if refusal := p.Tickets().RefuseHeld(batches); refusal != nil && !request.IsPiece() {
+	refusal := cmp.Or(p.Tickets().RefuseHeld(batches), p.hiddenOffsets.refuseRevival(p, batches))
+	if refusal == nil && !request.Stages() {
+		refusal = p.txns.RefuseReserved(batches)
+	}
+	if refusal != nil && !request.IsPiece() {
 		return refusal
 	}
 	return p.topics.CheckBatches(request, batches)

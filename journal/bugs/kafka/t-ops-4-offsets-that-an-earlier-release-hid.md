@@ -1,6 +1,6 @@
 # t-ops-4: offsets that 0.1.0 only hid come back with an append
 
-**Current.** Each new leader goes through the groups once, and logs the drop of any offset in a partition that was deleted.
+**Current.** Each new leader goes through the groups once, and logs the drop of any offset in a partition that was deleted. Until then nothing may bring back a partition that 0.1.0 deleted.
 
 2027-01-09. Found by an independent test of the upgrade, at 4e4c1647.
 
@@ -25,3 +25,8 @@ this release did the deleting. That lies before the topic's start, so a consumer
 No marker says that the pass was done, so each leader repeats it. That reads each shelved group once for each election, and was not timed.
 
 **Left.** An append that comes after the upgrade and before the pass has reached a group still brings that group's offset back. The pass begins with the leader's first chores, and takes a round for each 64 groups, or for each group on the shelf. What has already come back cannot be told from a new offset.
+
+## 2027-01-10: the gap before the pass
+
+Such an append or growth is now put off as busy until the pass is over. Every later deletion gives its topic a birth, so only those of 0.1.0 wait, and other topics do not after an election.
+Once the pass is over an append pays one comparison. Both tests now try the write before the pass too.

@@ -40,3 +40,10 @@ For its other topics Streams discards the offset, but logs a warning for each re
 The tests of Streams, Connect, Flink, sarama and kafkajs passed, and Streams logged no warning about an offset.
 
 [An independent test](../../reviews/transactions-under-test.md) has since run Quix 3.28, whose changelogs do have that name. `TestAnAppendAmongATransactionsPiecesMovesNoPromisedOffset` is marked, and shows what is left.
+
+## 2027-01-10: no append among the pieces
+
+From its decision until its last piece, a transaction reserves each stream in which it was promised offsets, and other appends there are put off as busy. That test is no longer marked.
+A decided row no longer says which batches were promised, and rows also lie in files that have no version. So a leader that takes over midway reserves all of the transaction's streams, and no format changes.
+
+Streams is still told 2^62 for its other topics. A negative number costs a warning for each record, and a promise would abort transactions that share an output partition, so there is no true number to give.

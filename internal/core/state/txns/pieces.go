@@ -85,6 +85,49 @@ type publication struct {
 	key     string
 	offered uint64 // The version of its row for which a piece has been made.
 	bytes   int64  // About what remains.
+	// reserved is the streams in which its producer may have been promised offsets. No other append may come between its pieces there.
+	reserved map[string]bool
+}
+
+// newPublication takes a row that is about to be decided. One that has been no longer shows its promises, so a new leader reserves
+// all of its streams.
+func newPublication(key string, row *Row) publication {
+	each := publication{key: key, bytes: row.bytes, reserved: make(map[string]bool)}
+	for _, stream := range row.Streams {
+		isPromised := row.Publishing && stream.records > 0
+		for staged := stream.newest; staged != nil && !isPromised; staged = staged.older {
+			isPromised = staged.IsPromised
+		}
+		if isPromised {
+			each.reserved[stream.Name] = true
+		}
+	}
+	return each
+}
+
+// ReservesAny reports whether IsReserved is true of any stream. Neither looks at the state.
+func (p *Plan) ReservesAny() bool {
+	return slices.ContainsFunc(p.publishing, func(each publication) bool { return len(each.reserved) > 0 })
+}
+
+// IsReserved reports whether an append to a stream would take an offset that a transaction was promised.
+func (p *Plan) IsReserved(stream string) bool {
+	for i := range p.publishing {
+		if p.publishing[i].reserved[stream] {
+			return true
+		}
+	}
+	return false
+}
+
+// RefuseReserved puts off such an append, and otherwise returns nil.
+func (p *Plan) RefuseReserved(batches []wire.StreamBatch) *wire.Result {
+	for i := 0; i < len(batches) && len(p.publishing) > 0; i++ {
+		if p.IsReserved(batches[i].Stream) {
+			return new(wire.Refusal(wire.Busy, "a large transaction is being published in stream %q", batches[i].Stream))
+		}
+	}
+	return nil
 }
 
 // awaitPieces returns stillPublishing if a transaction that matches is, and otherwise nil.

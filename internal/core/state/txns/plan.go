@@ -55,7 +55,7 @@ func NewPlan(applied *Table, leader parts.Leader, topics *topics.Plan, groups *g
 		headroom: math.MaxInt64, allocated: math.MaxInt64,
 	}
 	for _, key := range applied.publishingTxns() {
-		p.publishing = append(p.publishing, publication{key: key, bytes: applied.Get(key).bytes})
+		p.publishing = append(p.publishing, newPublication(key, new(applied.Get(key))))
 	}
 	return p
 }
@@ -174,7 +174,7 @@ func (p *Plan) decide(request *wire.TxnRequest, hasRoom bool) parts.Decision {
 		decision.Result.Stream = doubted
 	}
 	if change.Action == wire.DecideTxn && decision.Command != nil {
-		p.publishing = append(p.publishing, publication{key: key, bytes: row.bytes})
+		p.publishing = append(p.publishing, newPublication(key, &row))
 		decision.Result = row.answerWhilePublishing(request)
 	}
 	return decision
