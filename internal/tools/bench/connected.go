@@ -4,13 +4,12 @@ import (
 	"cmp"
 
 	"tideline/internal/check/audit"
-	"tideline/internal/tools/bench/workload"
 )
 
 // outages lists what the faults did. A replica that lost its disk is out until it has been rebuilt.
 func (in *injector) outages() (outages []audit.Outage) {
 	for _, f := range in.faults {
-		if f.Do == workload.Handover {
+		if f.SparesNodes() {
 			continue
 		}
 		for _, id := range f.targets {

@@ -120,8 +120,15 @@ func (in *injector) play(ctx context.Context, f *fault) error {
 	}
 	f.fired = r.now()
 	r.say("%s: replica %v", f.Do, f.targets)
-	if f.Do == workload.Handover {
-		f.failure = in.handOver(ctx, f)
+	if f.SparesNodes() {
+		if f.Do == workload.Handover {
+			f.failure = in.handOver(ctx, f)
+		} else {
+			for _, id := range f.targets {
+				node := r.processes.Node(id).Config
+				r.native.sockets.breakThoseTo(node.Listening(node.Addr))
+			}
+		}
 		f.undoing, f.undone = r.now(), r.now()
 		return nil
 	}

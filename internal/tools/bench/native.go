@@ -12,6 +12,7 @@ import (
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/wire"
 	"tideline/internal/net/socket"
+	"tideline/internal/tools/bench/workload"
 )
 
 // native is a Tideline cluster, seen through the public Go client just as users see it.
@@ -21,6 +22,7 @@ type native struct {
 	relays    []wire.NodeID
 	httpDoors map[wire.NodeID]string
 	admin     *client.Client
+	sockets   *sockets // Nil unless the workload breaks them.
 }
 
 func dialNative(ctx context.Context, addrs []string, proof socket.Credentials, options *Options) (*native, error) {
@@ -31,6 +33,9 @@ func dialNative(ctx context.Context, addrs []string, proof socket.Credentials, o
 		return nil, err
 	}
 	n := &native{config: config, admin: admin, httpDoors: make(map[wire.NodeID]string)}
+	if options.Workload.Does(workload.Disconnect) {
+		n.sockets = new(sockets)
+	}
 	status, err := admin.ReplicaStatus(ctx, 0)
 	if err != nil {
 		n.close()
@@ -80,6 +85,9 @@ func (n *native) Connect(place Placement) Client {
 		conn, err := dialer.DialContext(ctx, "tcp", addr)
 		if err == nil && place.Pollers != nil {
 			conn = place.Pollers.Adopt(conn)
+		}
+		if err == nil && n.sockets != nil {
+			n.sockets.add(addr, conn)
 		}
 		return conn, err
 	}

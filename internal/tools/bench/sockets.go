@@ -3,6 +3,7 @@ package bench
 import (
 	"errors"
 	"net"
+	"sync"
 	"syscall"
 )
 
@@ -28,4 +29,37 @@ func thriftyDialer() *net.Dialer {
 		}
 		return nil
 	}}
+}
+
+// sockets is the connections that the clients have opened, by the address that they dialled.
+type sockets struct {
+	mutex  sync.Mutex
+	byAddr map[string][]net.Conn
+}
+
+func (s *sockets) add(addr string, conn net.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.byAddr == nil {
+		s.byAddr = make(map[string][]net.Conn)
+	}
+	s.byAddr[addr] = append(s.byAddr[addr], conn)
+}
+
+// breakThoseTo ends connections beneath their clients, so that both sides find them broken. Many have been closed already.
+func (s *sockets) breakThoseTo(addr string) {
+	s.mutex.Lock()
+	conns := s.byAddr[addr]
+	delete(s.byAddr, addr)
+	s.mutex.Unlock()
+	for _, conn := range conns {
+		raw, isRaw := conn.(interface{ Control(func(uintptr)) error })
+		if tcp, isTCP := conn.(*net.TCPConn); isTCP {
+			control, err := tcp.SyscallConn()
+			raw, isRaw = control, err == nil
+		}
+		if isRaw {
+			_ = raw.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) })
+		}
+	}
 }

@@ -127,7 +127,7 @@ func (r *Recording) faultFigures(done FaultRecord, usual score.Milliseconds) Fau
 		f.SlowDeliveryP99 = deliveries.Between(adaptedAt, done.Undoing).P99
 	}
 	switch {
-	case done.Do == workload.Handover || len(done.Targets) == 0:
+	case done.SparesNodes() || len(done.Targets) == 0:
 	case done.LevelAt == 0:
 		f.LevelAfter = score.Infinite
 	default:

@@ -122,7 +122,7 @@ func (g *Consumers) check(c *complaints, w *Workload) {
 
 func (f *Fault) check(c *complaints, w *Workload) {
 	c.require(0 <= f.At && f.At < w.Seconds, "at_s must be within the run")
-	oneOf(c, "do", f.Do, Kill, Pause, Isolate, Handover, Wipe, OldDisk, SlowDisk, SlowNetwork, SlowCPU, FewerCores, NoArchive)
+	oneOf(c, "do", f.Do, Kill, Pause, Isolate, Disconnect, Handover, Wipe, OldDisk, SlowDisk, SlowNetwork, SlowCPU, FewerCores, NoArchive)
 	oneOf(c, "target", f.Target, Leader, Follower, TwoFollowers, LeaderAndFollower, All, Relay, TwoRelays, FollowerAndRelay,
 		TenthOfRelays, LeadersZone, OtherZone)
 	c.require(f.Do != Handover || f.Target.relays() == 0, "a relay cannot be handed leadership")

@@ -33,6 +33,7 @@ const (
 	Kill        Action = "kill"
 	Pause       Action = "pause"
 	Isolate     Action = "isolate"
+	Disconnect  Action = "disconnect" // Breaks every client's connections to its targets, as a balancer's restart does.
 	Handover    Action = "handover"
 	Wipe        Action = "wipe"
 	OldDisk     Action = "old_disk"
@@ -73,7 +74,10 @@ func (f *Fault) Slows() bool {
 func (f *Fault) IsShared() bool { return f.Slows() && f.Target == All }
 
 // TakesDown reports whether the fault puts its target out of action, so that no other fault can be done to it.
-func (f *Fault) TakesDown() bool { return f.Do != Handover && !f.Slows() }
+func (f *Fault) TakesDown() bool { return !f.SparesNodes() && !f.Slows() }
+
+// SparesNodes reports whether the fault is over at once, and leaves its targets as they were.
+func (f *Fault) SparesNodes() bool { return f.Do == Handover || f.Do == Disconnect }
 
 // Delay is that of a SlowNetwork.
 func (f *Fault) Delay() time.Duration { return Seconds(f.DelayMS / 1000).Duration() }
