@@ -46,7 +46,7 @@ browser-tools:
 
 deploy-tools:
 	@test/need 'systemd-analyze --version' systemd 'umoci --version' umoci 'git --version' git \
-		'docker compose version || docker-compose version' docker-compose
+		'docker compose version || docker-compose version' docker-compose 'haproxy -v || /usr/sbin/haproxy -v' haproxy
 
 lint:
 	@unformatted=$$(gofmt -l client cmd compare examples internal test); \

@@ -48,6 +48,17 @@ services:
       - anchor-3:/var/lib/tideline-anchor
       - /dev/shm:/run/tideline
 
+  # Kafka's clients dial tideline-kafka:9092. With their default timeouts they would otherwise wait 20 to 60 s for a silent replica.
+  tideline-kafka:
+    image: ${HAPROXY_IMAGE:-haproxy:2.6-alpine}
+    restart: unless-stopped
+    read_only: true
+    cap_drop: [ALL]
+    ulimits: {nofile: 32768}
+    environment: {TIDELINE_FOLLOW_DNS: "1"}
+    volumes:
+      - ./tideline-setup/haproxy.cfg:/usr/local/etc/haproxy/haproxy.cfg:ro
+
   # The command line, inside the replicas' network: docker compose run --rm cli status
   cli:
     image: ${TIDELINE_IMAGE:-tideline:0.2.0}

@@ -27,6 +27,7 @@ const defaultDataDir, defaultAnchorDir = "/var/lib/tideline", "/var/lib/tideline
 type setup struct {
 	dir, dataDir, anchorDir string
 	oneDevice               bool
+	balancer                balancer
 	zones                   map[wire.NodeID]string
 }
 
@@ -80,8 +81,9 @@ func (s *setup) explainAnchors() string {
 func newInitCommand() *cobra.Command {
 	s := setup{zones: map[wire.NodeID]string{}}
 	var relays []string
+	var front string
 	command := &cobra.Command{
-		Use:   "init HOST[:PORT][@ZONE]... [--relays HOST,...] [--dir D]",
+		Use:   "init HOST[:PORT][@ZONE]... [--relays HOST,...] [--balancer HOST[:PORT]] [--dir D]",
 		Short: "Write the configurations, certificates and first user of a new cluster",
 		Long: `Write the configurations, certificates and first user of a new cluster, and say what to do with them.
 It touches no host. Five hosts survive the loss of two.
@@ -92,12 +94,18 @@ If the hosts are in several zones, name each one's after an @.`,
 		Example: `  tideline init 10.0.0.1 10.0.0.2 10.0.0.3 10.0.0.4 10.0.0.5
   tideline init localhost:7100 localhost:7101 localhost:7102 --dir trial --data-dir .`,
 		Args: cobra.RangeArgs(1, wire.MaxMembers),
-		RunE: func(command *cobra.Command, hosts []string) error {
+		RunE: func(command *cobra.Command, hosts []string) (err error) {
+			if s.balancer, err = parseBalancer(front); err != nil {
+				return err
+			}
 			return s.init(hosts, relays, command.OutOrStdout())
 		},
 	}
 	// None by default: see add-host's --relay for what they gain and when to have them, and journal/decisions/reads/relays.md.
 	command.Flags().StringSliceVar(&relays, "relays", nil, "hosts for relays: copies that serve readers and have no vote")
+	// Default Kafka clients then leave a silent host in about 2 s, and not 20 to 60. Off, since it needs a host that init cannot know.
+	// Use it for Kafka's clients whose timeouts you cannot set. See journal/bugs/kafka/H8b-default-clients.md.
+	command.Flags().StringVar(&front, "balancer", "", "where Kafka's clients reach the replicas, from port 9092 on; its haproxy.cfg is written too")
 	s.addFlags(command, defaultDataDir, defaultAnchorDir)
 	return command
 }
@@ -164,17 +172,16 @@ func newCertifyCommand() *cobra.Command {
 // memberOn also notes the host's zone.
 func (s *setup) memberOn(host string, id wire.NodeID) (config.Member, error) {
 	host, s.zones[id], _ = strings.Cut(host, "@")
-	port := defaultPort
-	if name, number, err := net.SplitHostPort(host); err == nil {
-		if port, err = strconv.Atoi(number); err != nil {
-			return config.Member{}, usageErrorf("%q has no port after its colon", host)
-		}
-		host = name
+	host, port, err := splitHost(host, defaultPort)
+	if err != nil {
+		return config.Member{}, err
 	}
-	at := func(offset int) string { return net.JoinHostPort(strings.Trim(host, "[]"), strconv.Itoa(port+offset)) }
+	at := func(offset int) string { return net.JoinHostPort(host, strconv.Itoa(port+offset)) }
 	member := config.Member{ID: id, Addr: at(0), Peer: at(peerOffset), HTTP: at(httpOffset)}
 	if !id.IsRelay() { // Kafka's clients log in wherever they are sent, so only the operator may send them to a relay.
-		member.Kafka = at(kafkaOffset)
+		if member.Kafka = at(kafkaOffset); s.balancer.host != "" {
+			member.Kafka = s.balancer.frontOf(id)
+		}
 	}
 	return member, nil
 }
@@ -185,6 +192,9 @@ func nodeName(id wire.NodeID) string { return fmt.Sprintf("node-%d", id) }
 func (s *setup) settle(common config.Config, member config.Member) config.Config {
 	common.Member, common.DataDir = member, filepath.Join(s.dataDir, nodeName(member.ID))
 	common.AnchorFile, common.Zone = s.anchorFile(member.ID), s.zones[member.ID]
+	if s.balancer.host != "" {
+		common.Bind = hostOf(member.Addr)
+	}
 	common.OneDevice = s.oneDevice // It describes one host, so a new one does not inherit it.
 	common.AnchorApart = common.AnchorApart && !s.oneDevice && common.AnchorFile != ""
 	return common
@@ -226,6 +236,9 @@ func (s *setup) init(hosts, relayHosts []string, out io.Writer) error {
 		if err := security.Enrol(s.dir, nodeName(member.ID), s.settle(common, member)); err != nil {
 			return err
 		}
+	}
+	if err := s.writeBalancer(common.Members, out); err != nil {
+		return err
 	}
 	var zones []string
 	for _, voter := range common.Members {
@@ -309,6 +322,7 @@ func (s *setup) addHost(host string, first wire.NodeID, out io.Writer) error {
 	common := known[0]
 	common.AnchorApart = slices.ContainsFunc(known, func(other config.Config) bool { return other.AnchorApart })
 	s.placeLike(common)
+	s.balancer = balancerOf(common)
 	member, err := s.memberOn(host, id)
 	if err != nil {
 		return err
@@ -323,7 +337,20 @@ func (s *setup) addHost(host string, first wire.NodeID, out io.Writer) error {
 	if err := security.Enrol(s.dir, nodeName(member.ID), s.settle(common, member)); err != nil {
 		return err
 	}
+	if !id.IsRelay() {
+		if err := s.writeBalancer(append(common.Members, member), out); err != nil {
+			return err
+		}
+	}
 	return s.explainHost(member, out)
+}
+
+func (s *setup) writeBalancer(members []config.Member, out io.Writer) error {
+	if s.balancer.host == "" {
+		return nil
+	}
+	fmt.Fprintf(out, "Kafka's clients reach the replicas at %s. Run HAProxy there with %s.\n\n", s.balancer.host, filepath.Join(s.dir, balancerFile))
+	return s.balancer.write(s.dir, members)
 }
 
 func (s *setup) explainHost(member config.Member, out io.Writer) error {

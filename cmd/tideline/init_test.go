@@ -109,3 +109,20 @@ func TestOnlyANewVoterWithAnAnchorFileMustKeepItApart(t *testing.T) {
 	localtest.Must(t, with(setup{dataDir: "/data"}).addHost("localhost:7105", 1, io.Discard))
 	expect(4, false)
 }
+
+// The real clients' tests run deploy/haproxy.cfg, so that must be what init writes.
+func TestInitAndAddHostPutEveryReplicaBehindTheBalancer(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	first := &setup{dir: dir, zones: map[wire.NodeID]string{}, balancer: localtest.Get(parseBalancer("balancer.example"))(t)}
+	localtest.Must(t, first.init([]string{"replica-1.example", "replica-2.example", "replica-3.example", "replica-4.example"}, nil, io.Discard))
+	localtest.Must(t, (&setup{dir: dir, zones: map[wire.NodeID]string{}}).addHost("replica-5.example", 1, io.Discard))
+	written := localtest.Get(os.ReadFile(filepath.Join(dir, balancerFile)))(t)
+	if !bytes.Equal(written, localtest.Get(os.ReadFile("../../deploy/haproxy.cfg"))(t)) {
+		t.Errorf("deploy/haproxy.cfg differs from\n%s", written)
+	}
+	added := localtest.Get(config.LoadAsWritten(filepath.Join(dir, "node-5.toml")))(t)
+	if listens := added.Listening(added.Kafka); added.Kafka != "balancer.example:9096" || listens != "replica-5.example:9096" {
+		t.Errorf("the new replica sends clients to %s, and listens at %s", added.Kafka, listens)
+	}
+}

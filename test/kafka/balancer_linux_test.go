@@ -105,7 +105,7 @@ func startBehindBalancer(t *testing.T) *cluster {
 		_, kafkaPort, _ := net.SplitHostPort(node.Config.Kafka)
 		_, httpPort, _ := net.SplitHostPort(node.Config.HTTP)
 		text = strings.NewReplacer(
-			fmt.Sprintf("balancer.example:%d", 9092+i), node.Config.Kafka,
+			fmt.Sprintf("bind :%d", 9092+i), "bind "+node.Config.Kafka,
 			fmt.Sprintf("replica-%d.example:%d port 7160", i+1, 9092+i), "127.0.0.1:"+kafkaPort+" port "+httpPort,
 		).Replace(text)
 	}

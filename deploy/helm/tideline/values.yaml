@@ -1,7 +1,7 @@
 # docs/install.md has the steps.
 
 image: "" # Required: where you pushed the image that `make dist` built.
-secret: "" # Required: a Secret with the node-N.* files, ca.crt and users.toml that `tideline init` wrote.
+secret: "" # Required: a Secret with the node-N.* files, ca.crt, users.toml and haproxy.cfg that `tideline init` wrote.
 extraFiles: [] # Other files of that Secret which every pod needs, such as the authority of a provider of tokens.
 replicas: 5 # As many as `tideline init` was given.
 
@@ -21,3 +21,13 @@ resources:
   limits: {memory: 4Gi}
 nodeSelector: {}
 tolerations: []
+
+# HAProxy for Kafka's clients, as the Service RELEASE-kafka. With it default clients leave a dead host in seconds, and not in 20 to 60.
+# Give that name to `tideline init --balancer`. For a cluster that was made without, set replicas to 0.
+balancer:
+  replicas: 2
+  image: haproxy:2.6-alpine
+  firstPort: 9092
+  resources:
+    requests: {cpu: "1", memory: 256Mi}
+  nodeSelector: {}

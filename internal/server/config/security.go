@@ -70,7 +70,7 @@ func (m Member) Hosts() (hosts []string) {
 
 func (c Config) checkSecurity() error {
 	switch s := c.Security; {
-	case s == nil && !c.Insecure && !c.listensOnlyOnLoopback():
+	case s == nil && !c.Insecure && !c.ListensOnlyOnLoopback():
 		return errors.New("this replica would listen beyond loopback, where anyone could read, write and ruin the log: " +
 			"give it [security], as 'tideline init' does, or accept that with insecure = true")
 	case s == nil:
@@ -91,10 +91,11 @@ func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(ho
 // MayShareDevice reports whether the anchor may be on the data's device. A replica that listens only on loopback is taken for a
 // trial, which has all of its replicas on one machine.
 func (c Config) MayShareDevice() bool {
-	return c.OneDevice || !c.AnchorApart && c.listensOnlyOnLoopback()
+	return c.OneDevice || !c.AnchorApart && c.ListensOnlyOnLoopback()
 }
 
-func (c Config) listensOnlyOnLoopback() bool {
+// ListensOnlyOnLoopback is true of a trial.
+func (c Config) ListensOnlyOnLoopback() bool {
 	hosts := c.Hosts()
 	if c.Bind != "" {
 		hosts = []string{c.Bind}

@@ -21,6 +21,10 @@ func (m *machine) openMark(settings config.Config, log *slog.Logger) (err error)
 		return err
 	}
 	m.undo = append(m.undo, m.mark.Close)
+	if m.mark.MayEndWithContainer(mark.DefaultPlaces) && !settings.ListensOnlyOnLoopback() {
+		log.Warn("this container has no lasting place for its memory mark, so a restart may count as a reboot, and wait for every voter: "+
+			"mount a tmpfs of the host at "+mark.DefaultPlaces[0], "file", m.mark.Name())
+	}
 	return nil
 }
 

@@ -241,3 +241,24 @@ func TestTheFormatChangesWithTheFields(t *testing.T) {
 		t.Errorf("%s encodes %v", format, got)
 	}
 }
+
+func TestAMarkThatMayEndWithItsContainerIsKnown(t *testing.T) {
+	t.Setenv("container", "podman")
+	own, settings := inMemory(t), newReplica(t)
+	mayEnd := func(places Places) bool {
+		f, err := places.Open(settings)
+		must(t, err)
+		defer f.Close()
+		f.Record(new(markOf(1)))
+		return f.MayEndWithContainer(places)
+	}
+	if !mayEnd(own) {
+		t.Error("a first mark in the last place passes for a lasting one")
+	}
+	if mayEnd(own) {
+		t.Error("a mark that has outlived a run is doubted")
+	}
+	if mayEnd(inMemory(t)[1:]) {
+		t.Error("a mark in the place that a container is given is doubted")
+	}
+}

@@ -56,3 +56,17 @@ the new one four. Twelve more of each, side by side on four crowded cores, had f
 `TestClientPython` failed once at a load average near 150, and its output was lost. It then passed 147 times on four crowded cores, with pauses of up to 4.0 s. librdkafka's own log of two pauses of 3 s showed three waits in a row,
 each for a timer that ticks once a second: 1 to 2 s to time out the request, up to 1 s until metadata named another broker, and up to 1 s more because it then left the partition without a broker and asked again.
 That leaves a second to spare, which may be what the failure lacked. Java, kafkajs and the tools of Kafka each failed in two runs of all the clients on those same starved cores, where they took three to five minutes.
+
+## The balancer is shipped
+
+2027-01-10. The cure for a silent host was a file to copy and edit, with three more settings in each node's config, so no install by the chart or the compose file had it.
+
+| option | why or why not |
+| --- | --- |
+| A copy of the file in the chart, and one in the compose file | Three copies of the rules, and the nodes' addresses and certificates would still be left to the operator. |
+| HAProxy beside each replica, in its pod | It falls silent with the host. |
+| **`init --balancer` writes the file with the configs** | One template. `deploy/haproxy.cfg` is its output, which a test compares, so the real clients' tests run what is shipped. |
+
+In containers HAProxy follows DNS. Elsewhere it does not, since its resolver reads neither `/etc/hosts` nor the search domains.
+`deploy/check` gives both files to `haproxy -c`, and compares the chart's ports. Neither has been run on Docker or Kubernetes.
+A balancer's own dead host is as silent as a replica's, so the chart prefers hosts that have no replica.

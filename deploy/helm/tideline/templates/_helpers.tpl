@@ -3,6 +3,11 @@ app.kubernetes.io/name: tideline
 app.kubernetes.io/instance: {{ .Release.Name }}
 {{- end }}
 
+{{- define "tideline.balancerLabels" -}}
+app.kubernetes.io/name: tideline-balancer
+app.kubernetes.io/instance: {{ .Release.Name }}
+{{- end }}
+
 {{- define "tideline.container" -}}
 image: {{ required "set image to where you pushed Tideline's" .Values.image | quote }}
 env:
