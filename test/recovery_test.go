@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline/client"
+	"tideline/internal/server/config"
 	"tideline/internal/tools/local"
 )
 
@@ -61,6 +62,37 @@ func TestFullDisksRefuseAndThenResume(t *testing.T) {
 		_, err := log.Append(t.Context(), record)
 		return err == nil
 	})
+}
+
+func TestDeletingATopicFreesDisksThatAreWhollyFull(t *testing.T) {
+	cluster := startCluster(t, func(settings *config.Config) { settings.RetainMB, settings.SegmentMB, settings.Archive = 0, 2, config.Archive{} })
+	log := cluster.client(client.Config{})
+	kept, bulk := client.Record{Stream: "kept", Value: []byte("v")}, client.Record{Stream: "bulk", Value: make([]byte, 500_000)}
+	saved, appendBulk := 0, func() error {
+		_, err := log.Append(patient(t), bulk, kept)
+		return err
+	}
+	for ; saved < 40; saved++ {
+		must(t, appendBulk())
+	}
+	for _, node := range cluster.Nodes() {
+		must(t, node.FillDiskOnce())
+	}
+	err := appendBulk()
+	for ; err == nil; err = appendBulk() {
+		saved++
+	}
+	if !errors.Is(err, client.ErrDiskFull) {
+		t.Fatal(err)
+	}
+	must(t, log.DeleteTopic(patient(t), "bulk"))
+	for range 20 {
+		eventually(t, "an append is saved", func() bool { return appendBulk() == nil })
+	}
+	receipt, err := log.Append(patient(t), kept)
+	if must(t, err); receipt.Offset != uint64(saved+20) {
+		t.Errorf("after %d entries that were kept came offset %d", saved+20, receipt.Offset)
+	}
 }
 
 // An answer that came sooner than a sync can finish would not have waited for one.

@@ -72,6 +72,8 @@ func (ex *expectations) step(a action) {
 		met = !ex.upgrader.finalizes(ex.now() + 2*time.Second)
 	case plan.ExpectFinalized:
 		met = ex.upgrader.finalizes(deadline+2*patience) && ex.runUntil(ex.now()+patience, ex.upgrader.allKnow)
+	case plan.ExpectBulk, plan.ExpectDeletion:
+		met = ex.usesTrimmedTopic(a)
 	case plan.ExpectDisposal:
 		ex.archivist.expectDisposal()
 	case plan.ExpectRate:
@@ -104,6 +106,18 @@ func (n *node) is(state string) bool {
 
 func (w *world) areAll(machines place.Set, state string) bool {
 	return w.those(machines, func(n *node) bool { return n.is(state) }) == machines
+}
+
+func (ex *expectations) usesTrimmedTopic(a action) (isDone bool) {
+	switch done := func() { isDone = true }; {
+	case !ex.plan.Trims:
+		return false
+	case a.Verb == plan.ExpectBulk:
+		ex.traffic.StockTrimmedTopic(a.N, done)
+	default:
+		ex.traffic.DeleteTrimmedTopic(done)
+	}
+	return ex.runUntil(ex.now()+patience*time.Duration(1+a.N), func() bool { return isDone })
 }
 
 // probe reports whether a fresh append is saved by the deadline.

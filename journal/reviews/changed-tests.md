@@ -1753,3 +1753,7 @@ Looser: it rose from 83,000 statements to 86,000, by [a cost that was measured](
 so the test founds that cluster and looks there. Its changes and their timing are the same.
 
 `TestAMessageWithAFlippedBitOrCutShortIsRefused` lets a `Pong` lack its last byte, which is a field that an older release does not send.
+## A state that grows after the disks fill
+
+`TestDisksAreCuredThoughTheStateGrowsAfterTheyFill` (H1) required that appends be saved while no checkpoint file could grow, and then that the disks be cured. The fix refuses those appends, so the test now accepts
+that refusal. It still fills the disks, writes until it is refused, and requires that appends resume, now with no room added. Not yet checked by anyone else.

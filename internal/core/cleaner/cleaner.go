@@ -40,7 +40,7 @@ const (
 type Config struct {
 	Node       wire.NodeID
 	HasArchive bool
-	Retains    bool // The disks drop old segments by themselves, so room comes back without a collection.
+	Retains    bool // The disks drop old segments by themselves.
 
 	SegmentBytes, PackBytes int
 	Keys                    int // That one compaction holds in memory.
@@ -74,6 +74,8 @@ type Parts struct {
 	Random *rand.Rand
 	// Room is about how many bytes the log can grow by here.
 	Room func() int64
+	// RoomReturns reports whether the disk holds segments that it will drop by itself, once the archive has them.
+	RoomReturns func() bool
 	// Present is a moment that a majority's clocks have reached, or zero.
 	Present func() wire.Moment
 	// RestAfter is how long to leave the live log alone after taking so many bytes of its path.
@@ -94,6 +96,7 @@ type Cleaner struct {
 	unfitUntil time.Duration
 	complainAt time.Duration
 	// outgrewAt is the last removal at the time when a collection proved too large for the last room.
+	steps      steps
 	outgrewAt  wire.Position
 	compaction compaction
 	collection collection
@@ -113,7 +116,7 @@ func (c *Cleaner) Receive(from wire.NodeID, body wire.Body) {
 		}
 	case *wire.CleanReport:
 		if l := c.leading; l != nil && from == l.worker {
-			l.heardAt, l.sealBefore = c.now, body.Seal
+			l.heardAt, l.sealBefore, l.copyFits = c.now, body.Seal, body.CopyFits
 		}
 	case *wire.Pack:
 		if l := c.leading; l != nil && from == l.worker {
@@ -122,7 +125,9 @@ func (c *Cleaner) Receive(from wire.NodeID, body wire.Body) {
 	}
 }
 
-func (c *Cleaner) report() { c.tell(c.Node.Leader(), &wire.CleanReport{Seal: c.collection.sealBefore}) }
+func (c *Cleaner) report() {
+	c.tell(c.Node.Leader(), &wire.CleanReport{Seal: c.collection.sealBefore, CopyFits: c.collection.fitsReserve})
+}
 
 // tell sends a body to a replica, which may be this one.
 func (c *Cleaner) tell(to wire.NodeID, body wire.Body) {

@@ -38,9 +38,9 @@ type collection struct {
 	sealBefore  wire.Segment
 	pass        *pass
 
-	inLastRoom bool // It began when no other was left.
-	progress   progress
-	progressAt time.Duration
+	fitsReserve bool // By its estimate.
+	progress    progress
+	progressAt  time.Duration
 }
 
 func (k *collection) advance(c *Cleaner) {
@@ -83,7 +83,8 @@ func (k *collection) isDue(c *Cleaner) bool {
 	if k.sampleAt == 0 && hasNews {
 		k.sampleAt = c.now + c.config.Pause
 	}
-	return cleaning.Erasures.Count() > cleaning.Erasures.Collected || cleaning.LastRemoval > 0 && hasNews && c.now >= max(k.sampleAt, c.starts.restUntil)
+	return c.takesSteps() || cleaning.Erasures.Count() > cleaning.Erasures.Collected ||
+		cleaning.LastRemoval > 0 && hasNews && c.now >= max(k.sampleAt, c.starts.restUntil)
 }
 
 // gatherFates goes on through the streams that have lost entries, and reports whether it has them all. It waits at any whose base may
@@ -112,6 +113,11 @@ func (k *collection) sample(c *Cleaner) {
 	log := &c.State.Summary
 	from, count := log.Deleted, log.LogID.End.Segment()-log.Deleted
 	job, stretches := &sampling{fates: k.fates, cleaning: log.Cleaning}, min(count, samples)
+	if job.isOfStart = c.takesSteps(); job.isOfStart && c.order.Room < c.mostInReserve() {
+		count, job.exactUpTo = stretches, c.mostInReserve()
+	} else if job.isOfStart {
+		count = min(count, samples*wire.Segment(1+c.mostToCopy()/int64(c.config.SegmentBytes)))
+	}
 	for i := range stretches {
 		until := log.Deleted + count*(i+1)/stretches
 		job.stretches = append(job.stretches, stretch{
@@ -120,7 +126,9 @@ func (k *collection) sample(c *Cleaner) {
 		})
 		from = until
 	}
-	job.stretches = append(job.stretches, stretch{sampled: from, until: from + 1, bytes: log.LogID.End.Within(), end: log.LogID.End})
+	if from == log.LogID.End.Segment() {
+		job.stretches = append(job.stretches, stretch{sampled: from, until: from + 1, bytes: log.LogID.End.Within(), end: log.LogID.End})
+	}
 	job.readBytes = 4 * stepPacks * c.config.PackBytes / len(job.stretches)
 	k.stage, k.fates = weighing, nil
 	c.read(job.run, func(err error) {
@@ -134,16 +142,24 @@ func (k *collection) sample(c *Cleaner) {
 		} else if cut, erasures := k.chooseCut(c, job); cut > 0 {
 			k.stage, k.pass = opening, c.newPass("", cut.Start())
 			k.pass.head.Erasures, k.pass.writer.Template.Erasures = erasures, erasures
-			k.inLastRoom, k.progressAt = c.order.Room == 0, c.now
+			k.progressAt = c.now
+			c.report()
 			k.pass.writer.Flush(nil)
 			return
 		}
-		k.resumeAt = c.now + c.config.Pause/4
+		if !job.isOfStart || err != nil {
+			k.resumeAt = c.now + c.config.Pause/4
+		}
 	})
 }
 
 // chooseCut returns 0 if there is to be no collection. It also says how many erasures will have been collected after it.
 func (k *collection) chooseCut(c *Cleaner, sampled *sampling) (cut wire.Segment, erasures uint64) {
+	if sampled.isOfStart {
+		k.sampledTo = 0
+		return k.chooseStep(c, sampled), c.State.Cleaning.Erasures.Collected
+	}
+	c.steps.yields = false
 	log, segmentBytes := &c.State.Summary, int64(c.config.SegmentBytes)
 	cut, weight := sampled.bestCut(math.MaxInt64)
 	erasures = log.Cleaning.Erasures.Count()
@@ -167,10 +183,15 @@ func (k *collection) chooseCut(c *Cleaner, sampled *sampling) (cut wire.Segment,
 			return 0, 0
 		}
 	}
-	for log.GivenUp.Overlaps(cut.Start()-1, cut.Start()) {
+	k.fitsReserve = weight.live <= c.mostInReserve() && cut <= log.LogID.End.Segment()
+	return c.pastLosses(cut), erasures
+}
+
+func (c *Cleaner) pastLosses(cut wire.Segment) wire.Segment {
+	for c.State.GivenUp.Overlaps(cut.Start()-1, cut.Start()) {
 		cut++ // Only the frame after a loss says which indexes it took.
 	}
-	return cut, erasures
+	return cut
 }
 
 func (k *collection) copy(c *Cleaner) {

@@ -41,7 +41,8 @@ func (m *compaction) advance(c *Cleaner) {
 		case rebased:
 			c.Board.Trace(notice.StreamCompacted)
 		case underWay:
-			if !m.terms.Compacts || m.terms == c.State.Topics.Policy(topic).Compaction {
+			isInTheWay := c.isDownToLastRoom() && c.collection.awaitedBase != "" // It may wait for room that only the collection can free.
+			if !m.terms.Compacts || m.terms == c.State.Topics.Policy(topic).Compaction && !isInTheWay {
 				return
 			}
 		}
@@ -96,7 +97,7 @@ func (m *compaction) consider(c *Cleaner, stream string, policy topicconfig.Poli
 	needed := max(1, kept*uint64(policy.DirtyPermille)/uint64(max(1000-policy.DirtyPermille, 1)))
 	dueAt, isKnown := m.dueAt[stream]
 	switch {
-	case aged == 0 || aged < base.CompactedAt || c.Room() < 2*int64(base.Bytes):
+	case aged == 0 || aged < base.CompactedAt || !c.hasRoomToCompact(int64(base.Bytes)):
 	case base.FormerEnd > clean, c.isRipe(base, policy.Compaction) && base.Tombstones > 0 && 2*base.Tombstones >= needed:
 		m.begin(c, stream, policy)
 	case uint64(floor.Between(clean, c.State.EndOffset(stream))) < needed:

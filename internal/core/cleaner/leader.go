@@ -15,6 +15,7 @@ type leading struct {
 	worker           wire.NodeID
 	heardAt, orderAt time.Duration
 	applied          wire.Position // At the last order.
+	copyFits         bool          // See wire.CleanReport.
 	sealBefore       wire.Segment
 
 	collection, compaction lane
@@ -50,7 +51,7 @@ func (c *Cleaner) lead() {
 		}
 		l.worker, l.heardAt = followers[(slices.Index(followers, l.worker)+1)%len(followers)], c.now
 	}
-	c.tell(l.worker, &wire.CleanOrder{Present: c.Present(), Applied: l.applied, Room: c.roomForPacks()})
+	c.tell(l.worker, &wire.CleanOrder{Present: c.Present(), Applied: l.applied, Room: c.roomForPacks(), Reserve: c.reserveForPacks()})
 	l.orderAt, l.applied = c.now+c.config.period(), c.State.LogID.End
 }
 
@@ -84,11 +85,15 @@ func (c *Cleaner) nextPack() *wire.Pack {
 
 // WantedRoom is the room on disk of the next pack's frame, or 0 if there is none.
 func (c *Cleaner) WantedRoom() int {
-	const blockBytes = 4 << 10
 	if pack := c.nextPack(); pack != nil {
-		return wire.WholeBlocks(wire.StampBytes + wire.FrameHeaderBytes + pack.Size() + blockBytes)
+		return slotOf(pack)
 	}
 	return 0
+}
+
+func slotOf(pack *wire.Pack) int {
+	const blockBytes = 4 << 10
+	return wire.WholeBlocks(wire.StampBytes + wire.FrameHeaderBytes + pack.Size() + blockBytes)
 }
 
 // isResting is false once the log has taken twice a pack's bytes since the last. A collection for room copies at most half of what it

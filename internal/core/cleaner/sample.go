@@ -29,6 +29,11 @@ func (w weight) scaledTo(bytes int64) weight {
 
 // sampling is the job that estimates how much of the log is dead. To count instead would be work for every append, or every trim.
 type sampling struct {
+	// isOfStart says that the stretches are only the start of the log. See steps.
+	isOfStart bool
+	// exactUpTo is how many live bytes to find by reading every frame. A copy that was misjudged would use up the reserve.
+	exactUpTo int64
+
 	fates     *fates
 	cleaning  packs.Cleaning
 	stretches []stretch
@@ -50,8 +55,9 @@ func (s *sampling) run(reader *store.Reader) error {
 	if s.base = (weight{live: int64(s.cleaning.Whole.Bytes)}); !isLost && err == nil {
 		err = s.weighBase(reader)
 	}
-	for i := 0; err == nil && i < len(s.stretches); i++ {
-		err = s.weighStretch(reader, &s.stretches[i])
+	for i, live := 0, s.base.live; err == nil && i < len(s.stretches); i++ {
+		err = s.weighStretch(reader, &s.stretches[i], live < s.exactUpTo)
+		live += s.stretches[i].live
 	}
 	return err
 }
@@ -69,16 +75,21 @@ func (s *sample) isLopsided() bool {
 	return max(s.unpublished, -s.unpublished) > (s.live+s.dead)/tolerance
 }
 
-func (s *sampling) weighStretch(reader *store.Reader, one *stretch) error {
+func (s *sampling) weighStretch(reader *store.Reader, one *stretch, isExact bool) error {
 	var seen sample
 	at, budget := reader.GivenUp.Skip(one.sampled.Start()), s.readBytes
-	for at < min(one.until.Start(), one.end) && (budget > 0 || seen.isLopsided() && at.Within() > 0) {
+	for at < min(one.until.Start(), one.end) && (budget > 0 || isExact || seen.isLopsided() && at.Within() > 0) {
 		frames, err := store.Scanner{Reader: reader, ChunkBytes: cmp.Or(max(budget, 0), s.readBytes)}.Frames(at)
 		if err != nil {
 			return err
 		}
 		for _, frame := range frames {
-			s.weighFrame(frame, &seen)
+			before := seen.weight
+			if s.weighFrame(frame, &seen); s.isOfStart {
+				// No copy has the padding, which is most of a quiet log. Whatever else is not known to be dead may be copied.
+				dead := min(seen.dead-before.dead+int64(frame.SlotBytes()-len(frame)), int64(frame.SlotBytes()))
+				seen.weight = weight{live: before.live + int64(frame.SlotBytes()) - dead, dead: before.dead + dead}
+			}
 			at, budget = reader.GivenUp.Skip(frame.End()), budget-frame.SlotBytes()
 		}
 	}
@@ -166,10 +177,10 @@ func (s *sampling) weighBase(source index.Source) error {
 // bestCut is where a collection frees the most beyond what it copies, and its weight. The cut is 0 if none frees more than it copies. So
 // each byte that is removed pays for at most one that is copied. It copies no more than mostLive.
 func (s *sampling) bestCut(mostLive int64) (cut wire.Segment, best weight) {
-	sum := s.base
+	sum, gained := s.base, int64(0)
 	for _, one := range s.stretches {
-		if sum.add(one.weight); sum.dead-sum.live > best.dead-best.live && sum.live <= mostLive && one.until.Start() <= one.end {
-			cut, best = one.until, sum
+		if sum.add(one.weight); s.gain(sum) > gained && sum.live <= mostLive && one.until.Start() <= one.end {
+			cut, best, gained = one.until, sum, s.gain(sum)
 		}
 	}
 	return cut, best
@@ -182,4 +193,12 @@ func (s *sampling) total() weight {
 		sum.add(one.weight)
 	}
 	return sum
+}
+
+// gain counts the cost of the copy, unless appends are waiting for whatever it frees.
+func (s *sampling) gain(of weight) int64 {
+	if s.isOfStart {
+		return of.dead - s.base.dead - s.base.live // The old base and its copy both lie beyond a short cut.
+	}
+	return of.dead - of.live
 }

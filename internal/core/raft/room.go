@@ -137,13 +137,6 @@ func (s *Space) isTooSmall(room wire.Room) bool {
 	return room.FileBytes != 0 && int(room.FileBytes) < s.config.FileBytes
 }
 
-// OutgrowsFiles reports whether files that are too small for this replica's segments stand between it and a majority.
-func (s *Space) OutgrowsFiles() bool {
-	isShort := func(p *peer) bool { return s.isTooSmall(p.peerStatus.Room) }
-	isFit := func(p *peer) bool { return !isShort(p) && s.log.Membership().IsVoter(p.id) }
-	return slices.ContainsFunc(s.Roster.peers, isShort) && !s.Roster.majorityAmong(isFit)
-}
-
 // LeadersFileBytes is the size of the files of the leader that this node follows, or 0.
 func (s *Space) LeadersFileBytes() int {
 	if p := s.Roster.find(s.Leader()); p != nil && s.Roster.inTouch(p) && p.peerStatus.Leads {

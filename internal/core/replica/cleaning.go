@@ -20,7 +20,8 @@ func newCleaner(p *parts, random *rand.Rand, restAfter func(bytes int) time.Dura
 		TaintedSegments: 1 + store.MostReused + uncommitted,
 	}, cleaner.Parts{
 		Node: p.node, State: p.state, Disk: p.upkeep, Rows: p.rows.Finder, Jobs: &p.jobs, Board: &p.board, Random: random, Present: p.keeper.Present,
-		RestAfter: restAfter,
+		RestAfter:   restAfter,
+		RoomReturns: func() bool { return p.config.retains() && !p.diskShare.retentionKeepsUp() },
 		Room: func() int64 {
 			if p.config.HasArchive && p.diskShare.retentionKeepsUp() {
 				return math.MaxInt64
@@ -33,8 +34,7 @@ func newCleaner(p *parts, random *rand.Rand, restAfter func(bytes int) time.Dura
 // sealPack gives the cleaner's next pack a frame, and reports whether there was one.
 func (r *router) sealPack(hasRoom bool, reserved int) bool {
 	wanted := r.cleaner.WantedRoom()
-	// Like an abort, a pack may be what frees full disks. The cleaner admits only such ones then.
-	fits := wanted <= reserved || !hasRoom && reserveAdmitsAborts(r, wanted)
+	fits := wanted <= reserved || !hasRoom // The cleaner then goes by the pack's claim on the reserve.
 	return wanted > 0 && fits && r.drafter.round == nil && !r.state.IsLent() && r.cleaner.Propose(r.now, r.writes.planner, func(pack *wire.Pack) {
 		next := r.writes.newRound()
 		next.flight, r.writes.followsPack = r.writes.window.Begin(r.now), true

@@ -6,14 +6,17 @@ import (
 
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
+	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
 )
 
 const sampledSegment, sampledBatch = 1 << 20, 60_000
 
 // newUnarchived has disks of so many segments, which only a collection can free. Its samples are far shorter than a segment.
-func newUnarchived(t *testing.T, segments int64) *trio {
-	c := newTrio(t, nil)
+func newUnarchived(t *testing.T, segments int64) *trio { return newSampled(t, segments, nil) }
+
+func newSampled(t *testing.T, segments int64, archive *disk.Archive) *trio {
+	c := newTrio(t, archive)
 	for i := range c.configs {
 		limits := &c.configs[i].Limits
 		limits.SegmentBytes, limits.UncommittedBytes, limits.PackBytes = sampledSegment, sampledSegment, 16<<10

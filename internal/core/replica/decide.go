@@ -40,7 +40,10 @@ func (r *router) decideAppends(open *round, appends stretch, hasRoom, beyondShar
 
 // decideAlone adds any other write to a round.
 func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, frameBytes int) {
-	hasRoom = hasRoom && !beyondShare
+	// Groups and removals have a share of their own. What else has a claim is not held to any.
+	if !hasRoom || beyondShare {
+		hasRoom = !(beyondShare && spenderOf(&w).Groups) && reserveAdmits(r, claimOf(r, w.whole(0)), slotFor(&w, frameBytes))
+	}
 	if !r.passes(&w, hasRoom) {
 		return
 	}
@@ -56,14 +59,9 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 	case *wire.TopicRequest:
 		decision = r.writes.planner.Topic(request, hasRoom)
 	case *wire.GroupRequest:
-		decision = r.writes.planner.Group(request, hasRoom || !beyondShare && r.reserveAdmits(&request.ChangeGroup, frameBytes))
-	case *wire.ShardsRequest:
-		decision = r.writes.planner.Decide(request, r.now, hasRoom || r.fitsOpenSegment(&request.Deal, frameBytes, r.config.Limits.SegmentBytes*7/8))
-	case *wire.TxnRequest:
-		mayUseReserve := !hasRoom && r.writes.planner.Txns().FreesRecords(request) && reserveAdmitsAborts(r, frameBytes+request.Size())
-		decision = r.writes.planner.Decide(request, r.now, hasRoom || mayUseReserve)
+		decision = r.writes.planner.Group(request, hasRoom)
 	case *wire.UsersRequest:
-		decision = decideUsers(r, request, hasRoom, frameBytes)
+		decision = decideUsers(r, request, hasRoom)
 	case *wire.MemberRequest:
 		decision = r.changeMembers(request)
 	case *wire.FinalizeRequest:
@@ -116,22 +114,4 @@ func (r *router) mustHold(w stretch, decision *state.Decision, beyondShare bool)
 		return false
 	}
 	return true
-}
-
-// reserveAdmits lets consumer groups go on while the disks are full, in the room that the current segment already has. They
-// never end it, so the rest is left for elections and for the records that free room. Offsets stop first, since a group
-// that cannot save its roster cannot read at all.
-func (r *router) reserveAdmits(change *wire.ChangeGroup, frameBytes int) bool {
-	limit := r.config.Limits.SegmentBytes * 3 / 4
-	if len(change.Roster) > 0 {
-		limit = r.config.Limits.SegmentBytes * 7 / 8
-	}
-	return r.fitsOpenSegment(change, frameBytes, limit)
-}
-
-// fitsOpenSegment reports whether a command would end within so many bytes of the current segment's start.
-func (r *router) fitsOpenSegment(change wire.Command, frameBytes, limit int) bool {
-	end := r.node.Log().Last().End
-	fits := int(end.Within())+frameBytes+wire.EstimateSize(change) <= limit
-	return fits && r.store.HasRoom(end) && !r.node.Space.OutgrowsFiles()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/raft"
 	"tideline/internal/core/state"
 	"tideline/internal/core/state/spending"
 	"tideline/internal/core/storage/outlook"
@@ -35,8 +36,11 @@ type diskShare struct {
 }
 
 func spenderOf(w *stretch) spending.Spender {
-	if change, isGroup := w.whole(0).(*wire.GroupRequest); isGroup {
-		return spending.Spender{User: change.Owner, Groups: true}
+	switch request := w.whole(0).(type) {
+	case *wire.GroupRequest:
+		return spending.Spender{User: request.Owner, Groups: true}
+	case *wire.TopicRequest:
+		return spending.Spender{User: w.user(), Groups: claimOfAction(request.Action) != raft.NoClaim}
 	}
 	return spending.Spender{User: w.user()}
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/state/quota"
 	"tideline/internal/core/storage/store"
@@ -446,23 +445,26 @@ func newUncheckpointed(t *testing.T) *cramped {
 	}, store.ReserveCheckpoint)
 }
 
-// outgrowReserve makes streams whose names take more than founding has reserved.
-func (c *cramped) outgrowReserve() {
+// outgrowReserve makes streams whose names take more than founding has reserved, unless that is refused.
+func (c *cramped) outgrowReserve() wire.Code {
 	for i := range store.CheckpointReserveBytes / 200 / 50 {
 		request := lockstep.Append("", 0, "s", nil)
 		for j := range 50 {
 			request.Batches = append(request.Batches, lockstep.Append("", 0, fmt.Sprintf("%0100d%0100d", j, i), nil).Batches...)
 		}
 		if code := c.try(request); code != wire.OK {
-			c.Fatalf("an append gave %v", code)
+			return code
 		}
 	}
+	return wire.OK
 }
 
 func TestDisksAreCuredThoughTheStateHasOutgrownItsReserve(t *testing.T) {
 	t.Parallel()
 	c := newUncheckpointed(t)
-	c.outgrowReserve()
+	if code := c.outgrowReserve(); code != wire.OK {
+		t.Fatalf("an append gave %v", code)
+	}
 	c.fill(0, 1, 2)
 	c.growTo(c.leader().Commit.Segment()+1, 0)
 	if !c.resumes() {
@@ -473,7 +475,6 @@ func TestDisksAreCuredThoughTheStateHasOutgrownItsReserve(t *testing.T) {
 // The log still has room while the state grows, as it has in its spare segments, but no checkpoint file can be enlarged.
 func TestDisksAreCuredThoughTheStateGrowsAfterTheyFill(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "H1")
 	c := newUncheckpointed(t)
 	for _, directory := range c.disks {
 		directory.Before = func(o disk.Operation) error {
@@ -483,20 +484,16 @@ func TestDisksAreCuredThoughTheStateGrowsAfterTheyFill(t *testing.T) {
 			return nil
 		}
 	}
-	c.outgrowReserve()
+	if code := c.outgrowReserve(); code != wire.OK && code != wire.DiskFull {
+		t.Fatalf("an append gave %v", code)
+	}
 	c.fill(0, 1, 2)
 	for _, directory := range c.disks {
 		directory.Before = nil
 	}
-	c.growTo(c.leader().Commit.Segment()+1, 0)
+	c.untilRefused(func() wire.Code { return c.append(0) })
 	if !c.resumes() {
-		bug.Errorf("appends did not resume once the archive was mended")
-	}
-	for _, directory := range c.disks {
-		directory.Capacity += store.CheckpointReserveBytes / 2
-	}
-	if !c.resumes() {
-		t.Error("appends did not resume once there was room for a checkpoint")
+		t.Error("appends did not resume once the archive was mended")
 	}
 }
 

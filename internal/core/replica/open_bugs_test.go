@@ -1,13 +1,11 @@
 package replica_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
-	"tideline/internal/sim/lockstep"
 )
 
 func TestEmptyingTheReplicaThatRetainsMostLosesNothing(t *testing.T) {
@@ -32,58 +30,10 @@ func TestEmptyingTheReplicaThatRetainsMostLosesNothing(t *testing.T) {
 	}
 }
 
-func TestADeletionIsTakenOnDisksThatAreWhollyFull(t *testing.T) {
-	t.Parallel()
-	bug, c := knownbug.Expect(t, "t-txn-2"), newUnarchived(t, 60)
-	for range 40 {
-		c.do(t, lockstep.Append("", 0, "s", make([]byte, sampledBatch)))
-	}
-	for _, disk := range c.disks {
-		disk.Capacity = disk.Used()
-	}
-	for c.codeOf(lockstep.Append("", 0, "kept", nil)) == wire.OK {
-	}
-	for _, request := range []*wire.TopicRequest{{Action: wire.TrimStream, Name: "s", Before: 40}, {Action: wire.DeleteTopic, Name: "s"}} {
-		if code := c.codeOf(request); code == wire.DiskFull {
-			bug.Errorf("action %v, which would free room, was refused for the lack of it", request.Action)
-		} else if code != wire.OK {
-			t.Errorf("%+v got %v", request, code)
-		}
-	}
-}
-
 func (c *trio) codeOf(request wire.Write) wire.Code {
 	results, err := c.Write(request)
 	check(c.T, err)
 	return results[0].Code
-}
-
-func TestATopicIsCompactedOnNearlyFullDisks(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Expect(t, "b-room-1")
-	const keys, records = 3, 60
-	leftWith := func(room int64) int {
-		c := newUnarchived(t, 60)
-		c.do(t, &wire.TopicRequest{Name: "table", Partitions: 1}, configure("table", "cleanup.policy", "compact"))
-		for i := range records {
-			request := lockstep.Append("", 0, "table", nil)
-			request.Batches[0].Batch = wire.NewBatch(wire.Record{Key: fmt.Append(nil, i%keys), Value: make([]byte, sampledBatch)})
-			c.do(t, request)
-		}
-		for _, disk := range c.disks {
-			disk.Capacity = disk.Used() + room
-		}
-		check(t, c.Wait(30*time.Second))
-		batches, err := c.ReadWith(c.Members[0], wire.ReadRequest{Streams: []string{"table"}, Credit: 1 << 30})
-		check(t, err)
-		return len(batches)
-	}
-	if left := leftWith(30 * sampledSegment); left == records {
-		t.Fatal("it is not compacted even with room")
-	}
-	if leftWith(sampledSegment) == records {
-		bug.Errorf("30 s later it still has all %d records of %d keys, whose latest would fit five times", records, keys)
-	}
 }
 
 // The door sends every sarama or kafkajs client that asks about a topic to the node that its catalog names.

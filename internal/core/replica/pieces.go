@@ -50,23 +50,3 @@ func (r *router) takeOwnResult(of stretch, code wire.Code) bool {
 	}
 	return true
 }
-
-// timeoutsOnFullDisks uses the reserve, since staged batches can be what keeps a checkpoint from being saved.
-func timeoutsOnFullDisks(r *router) []wire.Command {
-	w := &r.writes
-	if r.now < w.choresAt || !r.node.Space.IsExhausted() || !reserveAdmitsAborts(r, wire.BlockBytes/2) {
-		return nil
-	}
-	if r.owner.catchUp(); r.lags() {
-		return nil
-	}
-	w.choresAt = r.now + 2*r.config.Timing.Heartbeat
-	return w.planner.Txns().Timeouts(r.now, wire.BlockBytes/2, false)
-}
-
-// reserveAdmitsAborts is for a frame of about so many bytes. Unlike a group's it may end the open segment, if another is reserved.
-func reserveAdmitsAborts(r *router, bytes int) bool {
-	abort := new(wire.ChangeTxn)
-	return r.fitsOpenSegment(abort, bytes, r.config.Limits.SegmentBytes*7/8) ||
-		wire.WholeBlocks(wire.StampBytes+bytes+wire.EstimateSize(abort)) <= r.node.Space.ForWrites()
-}

@@ -36,8 +36,7 @@ func importUsers(r *router) {
 	w.queue.push(r.arrive(wire.BundleOf(uint64(ownConnection), request), proxy.Run{}))
 }
 
-// decideUsers may use the reserve, since the user to remove may be the one who has filled the disks.
-func decideUsers(r *router, request *wire.UsersRequest, hasRoom bool, frameBytes int) state.Decision {
+func decideUsers(r *router, request *wire.UsersRequest, hasRoom bool) state.Decision {
 	planned, users := &r.writes.users, r.state.Users
 	switch {
 	case !r.users.isSecure():
@@ -51,7 +50,7 @@ func decideUsers(r *router, request *wire.UsersRequest, hasRoom bool, frameBytes
 	switch {
 	case change == nil:
 		return state.Decision{Result: refusal}
-	case !hasRoom && !r.fitsOpenSegment(change, frameBytes, r.config.Limits.SegmentBytes*7/8):
+	case !hasRoom:
 		return state.RefuseFull()
 	}
 	planned.plannedIn, planned.plannedAfter = r.writes.term, users.Version

@@ -44,11 +44,14 @@ type CleanOrder struct {
 	Present Moment   // One that a majority's clocks have reached, or zero.
 	Applied Position // What a replica that keeps up has applied by now.
 	Room    int64    // About how many bytes of packs a majority can take, or 0 if only its last room is left.
+	Reserve int64    // How many a collection may write even so.
 }
 
 // CleanReport accepts a CleanOrder.
 type CleanReport struct {
 	Seal Segment // The cleaner waits for the segments before this to be sealed.
+	// CopyFits says that its collection should fit in the reserve of full disks. Any other would only use that up.
+	CopyFits bool
 }
 
 // Size is no less than the encoding.
@@ -101,6 +104,10 @@ func (o *CleanOrder) Fields(c *Codec) {
 	Int(c, &o.Present.Uptime)
 	Uint(c, &o.Applied)
 	Int(c, &o.Room)
+	Int(c, &o.Reserve)
 }
 
-func (r *CleanReport) Fields(c *Codec) { Uint(c, &r.Seal) }
+func (r *CleanReport) Fields(c *Codec) {
+	Uint(c, &r.Seal)
+	c.Bool(&r.CopyFits)
+}

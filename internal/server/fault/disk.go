@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
+	"sort"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +21,7 @@ type disk struct {
 	store.Disk
 	injector *Injector
 	failed   atomic.Bool
+	freed    atomic.Int64 // See Set.RemovalsFree.
 }
 
 func (d *disk) Allocate(name string, size int64) error {
@@ -44,13 +47,30 @@ func (d *disk) WriteSynced(name string, offset int64, parts ...[]byte) error {
 
 // checkRoom lets a full disk go on using the room that files already have.
 func (d *disk) checkRoom(name string, size int64) error {
-	if set, _ := d.injector.current(); !set.DiskFull || size == 0 {
+	if set, _ := d.injector.current(); !set.DiskFull || size == 0 || d.reaches(name, size-1) {
 		return nil
 	}
-	if last, _ := d.Read(name, size-1, 1); len(last) == 0 {
+	if more := size - d.sizeOf(name); d.freed.Add(-more) < 0 {
+		d.freed.Add(more)
 		return fmt.Errorf("%s: %w (injected)", name, store.ErrNoSpace)
 	}
 	return nil
+}
+
+func (d *disk) Remove(name string) error {
+	if set, _ := d.injector.current(); set.DiskFull && set.RemovalsFree {
+		defer d.freed.Add(d.sizeOf(name))
+	}
+	return d.Disk.Remove(name)
+}
+
+func (d *disk) reaches(name string, offset int64) bool {
+	found, _ := d.Read(name, offset, 1)
+	return len(found) > 0
+}
+
+func (d *disk) sizeOf(name string) int64 {
+	return int64(sort.Search(math.MaxInt32, func(offset int) bool { return !d.reaches(name, int64(offset)) }))
 }
 
 func (d *disk) Free() int64 {

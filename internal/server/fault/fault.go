@@ -31,6 +31,8 @@ type Set struct {
 	NoArchive bool `json:"no_archive"`
 	// DiskFull refuses to give any file more room.
 	DiskFull bool `json:"disk_full"`
+	// RemovalsFree gives it back the room of the files that it removes, as if the program that filled it had stopped.
+	RemovalsFree bool `json:"removals_free"`
 	// FreeBytes, unless it is 0, is what the disk says that it has left.
 	FreeBytes int64 `json:"free_bytes"`
 }

@@ -229,6 +229,9 @@ const (
 	ExpectConvergenceAt Verb = "expect convergence and read from WHO"
 	// ExpectDisposal mends the archive from removed disks if the leader lists damage. It also awaits a sound state.
 	ExpectDisposal Verb = "expect old disks to become disposable"
+	// These need a plan with trims. The first takes the topic's settings away, and ends early if the disks are full.
+	ExpectBulk     Verb = "expect N large appends to the trimmed topic"
+	ExpectDeletion Verb = "expect the trimmed topic to be deleted"
 	// These found a new cluster from copies of the devices as they are now, and read its log. The run goes on.
 	ExpectRestore Verb = "expect a restore to keep the archived log"
 	ExpectForce   Verb = "expect a forced restart to keep the log of WHO"
@@ -271,7 +274,7 @@ func Verbs() []Verb {
 		ExpectConvergence, ExpectConvergenceAt, ExpectRestore, ExpectForce, ExpectMended, ExpectSetAside, ExpectRescue,
 		ExpectAppendsOrWait, ExpectRecovery, ExpectSteadiness, ExpectNoElection, ExpectNewLeader,
 		ExpectRate, ExpectUncommitted, ExpectUnacknowledged, ExpectUnsynced, ExpectBehind, ExpectConflict, ExpectLate,
-		ExpectPrompt, ExpectSettled, ExpectDisposal,
+		ExpectPrompt, ExpectSettled, ExpectDisposal, ExpectBulk, ExpectDeletion,
 		Upgrade, Downgrade, Finalize, ExpectUnfinalized, ExpectFinalized,
 	}
 }

@@ -85,6 +85,7 @@ type Traffic struct {
 	crashers  []func()
 	ids       []string // The client IDs that appends have been saved under.
 	writers   []*writer
+	trimmer   *trimmer
 	followers []*follower
 	probe     *writer // One of probes.
 	probes    struct{ usual, knowsRelays *writer }

@@ -25,6 +25,7 @@ type trimmer struct {
 	reader        *reader
 	written, keys int
 	erases        bool
+	foundFull     bool // At its last append.
 	// compacts makes it keep the topic compacted for most of the time.
 	compacts bool
 	ends     [trimmedPartitions]wire.Offset // As far as acknowledgements show.
@@ -35,6 +36,7 @@ func (t *Traffic) StartTrimmer() {
 	u := &trimmer{writer: t.newClient("trimmed-writer", 0), admin: t.newClient("trimmer", 1)}
 	u.reader = t.newReader(t.newClient("trimmed-reader", 0))
 	u.keys, u.erases, u.compacts = chance.Scale(u.admin.random, 2, 100), u.admin.random.OneIn(2), u.admin.random.OneIn(2)
+	t.trimmer = u
 	u.writer.restart("")
 	u.admin.restart("")
 	repeat(u.writer, 3, u.write)
@@ -57,8 +59,36 @@ func repeat(c *client, pauses time.Duration, do func(then func())) {
 	next()
 }
 
-func (u *trimmer) write(then func()) {
-	const mostRecords, mostPadding = 4, 200
+// StockTrimmedTopic takes the topic's settings away, and makes so many large appends to it, or fewer if the disks are full.
+func (t *Traffic) StockTrimmedTopic(count int, then func()) {
+	const padding = 4000
+	u := t.trimmer
+	var next func()
+	next = func() {
+		if count--; count < 0 || u.foundFull {
+			then()
+		} else {
+			u.writePadded(padding, next)
+		}
+	}
+	u.ask(&wire.TopicRequest{Action: wire.CreateTopic, Partitions: trimmedPartitions}, func() {
+		u.ask(&wire.TopicRequest{Action: wire.ReplaceSettings}, next)
+	})
+}
+
+// DeleteTrimmedTopic tries once.
+func (t *Traffic) DeleteTrimmedTopic(succeeded func()) {
+	t.trimmer.askWith(&wire.TopicRequest{Action: wire.DeleteTopic}, func(outcome *caller.Outcome) {
+		if outcome.Verdict == caller.Succeeded {
+			succeeded()
+		}
+	})
+}
+
+func (u *trimmer) write(then func()) { u.writePadded(200, then) }
+
+func (u *trimmer) writePadded(mostPadding int, then func()) {
+	const mostRecords = 4
 	c := u.writer
 	var records []wire.Record
 	for range 1 + c.random.Below(mostRecords) {
@@ -77,7 +107,7 @@ func (u *trimmer) write(then func()) {
 	partition, request := c.random.Below(trimmedPartitions), new(wire.AppendRequest)
 	request.AddBatch(wire.AddressOf("", ledger.TrimmedTopic, &partition), wire.NewBatch(records...))
 	c.submit(&caller.Call{Request: request, Timeout: c.timeout()}, handlers{done: func(outcome *caller.Outcome) {
-		if outcome.Verdict == caller.Succeeded {
+		if u.foundFull = outcome.Result.Code == wire.DiskFull; outcome.Verdict == caller.Succeeded {
 			u.ends[partition] = outcome.Result.Offset + wire.Offset(len(records))
 			if u.erases && len(records) > 1 && c.random.OneIn(20) {
 				u.eraseLastTwo(partition)
@@ -161,9 +191,13 @@ func (u *trimmer) lately(random *chance.Stream, partition int) wire.Offset {
 }
 
 func (u *trimmer) ask(request *wire.TopicRequest, then func()) {
+	u.askWith(request, func(*caller.Outcome) { then() })
+}
+
+func (u *trimmer) askWith(request *wire.TopicRequest, then func(*caller.Outcome)) {
 	request.Name = cmp.Or(request.Name, ledger.TrimmedTopic)
 	u.admin.Ledger.Requested(request)
-	u.admin.submit(&caller.Call{Request: request, Timeout: u.admin.timeout()}, handlers{done: func(*caller.Outcome) { then() }})
+	u.admin.submit(&caller.Call{Request: request, Timeout: u.admin.timeout()}, handlers{done: then})
 }
 
 func (u *trimmer) read(then func()) {

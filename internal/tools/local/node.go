@@ -248,6 +248,11 @@ func (n *Node) FillDisk(full bool) error {
 	return n.inject(func(set *fault.Set) { set.DiskFull = full })
 }
 
+// FillDiskOnce is FillDisk, but the replica can use again what it frees.
+func (n *Node) FillDiskOnce() error {
+	return n.inject(func(set *fault.Set) { set.DiskFull, set.RemovalsFree = true, true })
+}
+
 // LeaveRoom pretends that the disk has so many bytes free. Zero undoes it.
 func (n *Node) LeaveRoom(bytes int64) error {
 	return n.inject(func(set *fault.Set) { set.FreeBytes = bytes })

@@ -1,6 +1,6 @@
 # b-room-1: a compacted topic keeps nearly full disks full
 
-2027-01-09. **Open.** Found by an independent test of collections, on real processes with no archive.
+2027-01-09. **Fixed** by [a reserve for removals](../../decisions/storage/a-reserve-for-removals.md). Found by an independent test of collections, on real processes with no archive.
 
 **How it showed.** Disks of 100 MB had segments of 4 MB. Ten keys of a compacted topic, 1 MB in all, were overwritten until about 4 MB were free.
 
@@ -13,4 +13,4 @@ Before the fix of t-txn-2 neither case freed anything either.
 
 **To try.** Give up a starved compaction too, with a warning, and let a small one use the last room.
 
-`TestATopicIsCompactedOnNearlyFullDisks` shows what is still open, and is expected to fail.
+`TestATopicIsCompactedOnNearlyFullDisks` failed before that.

@@ -20,6 +20,4 @@ Disks that drop segments by themselves keep the old rule: their room comes back,
 
 **Cost.** One field in `CleanOrder`. A copy that was given up begins again from the start, so it needs more room than its rest would have. About 2 MiB of reserve on each disk.
 
-**Left.** Disks that are wholly full still refuse a deletion or a trim. To admit one, rows that are not in memory must first be loaded into the log, which also waits for room. That was not tried.
-
-`TestADeletionIsTakenOnDisksThatAreWhollyFull` shows what is still open, and is expected to fail.
+Disks that were wholly full still refused a deletion or a trim, until [a reserve for removals](../../decisions/storage/a-reserve-for-removals.md) replaced these rules.

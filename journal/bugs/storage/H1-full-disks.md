@@ -165,9 +165,9 @@ It keeps its source while it waits for a file, and holds the frames that come ea
 **Cost.** While it stays full and the log moves, it is sent the state as often as a full follower. The request is a `SnapshotAck` of term 0, so no encoding changed.
 An earlier release ignores it, and a relay that asks such a node stays full, as before, until that is upgraded.
 
-## What is left
+## What was left
 
-This has a test that is expected to fail.
+This was [fixed later](../../decisions/storage/a-reserve-for-removals.md#checkpoints), by the first of the two cures that are rejected here.
 
 **A state that grows after the last block is gone** (`TestDisksAreCuredThoughTheStateGrowsAfterTheyFill`). Appends go on in the spare segments, and can outgrow the checkpoint's reserve there.
 To refuse them whenever that reserve cannot be enlarged would stop a log that lives well on reused files, and then nothing would be dropped either. To give the checkpoint a spare segment's room

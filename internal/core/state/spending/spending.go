@@ -22,10 +22,11 @@ type Counts struct {
 	skipped   int // The end that the latest frame left unused, if that frame had no spender.
 }
 
-// Spender keeps a user's groups apart from its other writes, so that its consumers go on when its producers are refused.
+// Spender keeps a user's groups and removals apart from its other writes. When its producers are refused, its consumers go on,
+// and it can delete what it has written.
 type Spender struct {
 	User   string // Empty without security, and for the leader's own commands.
-	Groups bool
+	Groups bool   // And removals.
 }
 
 // Of is what a spender has written.
@@ -126,11 +127,11 @@ func SpenderOf(command wire.Command) Spender {
 	case *wire.RetireClient:
 		return Spender{User: command.Owner}
 	case *wire.SetTopic:
-		return Spender{User: command.Owner}
+		return Spender{User: command.Owner, Groups: command.Trimmed > 0}
 	case *wire.Pack:
 		return Spender{User: command.Owner}
 	case *wire.Trim:
-		return Spender{User: command.Owner}
+		return Spender{User: command.Owner, Groups: true}
 	case *wire.ChangeTxn:
 		return Spender{User: command.Owner}
 	case *wire.ChangeCursors:

@@ -92,7 +92,7 @@ func (l *leader) readArchive() {
 }
 
 func (l *leader) addRecord(commands []wire.Command) []wire.Command {
-	isDue := l.recordAt != 0 && l.now >= l.recordAt && !l.Node.Space.IsExhausted()
+	isDue := l.recordAt != 0 && l.now >= l.recordAt && (!l.Node.Space.IsExhausted() || l.hasAwaitedState())
 	for _, command := range commands {
 		if archived, isUpload := command.(*wire.ArchivedSegment); isUpload {
 			isDue = true // There is a frame to share.

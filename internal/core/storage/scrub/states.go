@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/raft"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 )
@@ -76,4 +77,9 @@ func (s *Scrubber) TakeLossOfState() (isLost bool) {
 		isLost, s.leader.states.isLost = s.leader.states.isLost, false
 	}
 	return isLost
+}
+
+// hasAwaitedState reports whether the record names a state that a deletion is waiting for. That may be what frees full disks.
+func (l *leader) hasAwaitedState() bool {
+	return l.proposed.State.End < l.states.wanted && l.states.wanted <= l.record.State.End && l.Node.Space.Admits(raft.ForCollections, wire.BlockBytes)
 }

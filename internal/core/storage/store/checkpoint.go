@@ -46,11 +46,12 @@ func (k Checkpoint) WriteNext(disk Disk, mark wire.LogID, data []byte) (Checkpoi
 	return next, disk.SyncDirectory()
 }
 
-// ReserveNext allocates the file that this checkpoint does not use.
-func (k Checkpoint) ReserveNext(disk Disk, size int) error {
-	size = wire.WholeBlocks(size)
-	if err := disk.Allocate(k.spare().name(), int64(size)); err != nil {
-		return err
+// ReserveFiles allocates both files, and first the one that this checkpoint does not use.
+func (k Checkpoint) ReserveFiles(disk Disk, size int) error {
+	for _, file := range []Checkpoint{k.spare(), k} {
+		if err := disk.Allocate(file.name(), int64(wire.WholeBlocks(size))); err != nil {
+			return err
+		}
 	}
 	return disk.SyncDirectory()
 }
@@ -69,14 +70,14 @@ func (k Checkpoint) ShrinkFiles(disk Disk, size int) error {
 // CheckpointReserveBytes is the room that is reserved for the state to grow, so that it can still be saved on a full disk.
 const CheckpointReserveBytes = 1 << 20
 
-// ReserveCheckpoint allocates the file for the next checkpoint of a directory that was just founded. Nothing can be dropped
-// until that is written, and the disk may be full by then. If it is full already, the directory does without.
+// ReserveCheckpoint allocates the files for the next checkpoints of a directory that was just founded. Nothing can be dropped
+// until one is written, and the disk may be full by then. If it is full already, the directory does without.
 func ReserveCheckpoint(disk Disk) error {
 	m, err := readManifest(disk)
 	if m == nil {
 		return err
 	}
-	err = m.Checkpoint.ReserveNext(disk, int(m.Checkpoint.Length)+CheckpointReserveBytes)
+	err = m.Checkpoint.ReserveFiles(disk, int(m.Checkpoint.Length)+CheckpointReserveBytes)
 	if errors.Is(err, ErrNoSpace) {
 		return nil
 	}

@@ -67,7 +67,7 @@ func (s *Store) advanceReuse(now time.Duration) {
 	case r.busy:
 	case r.removed < s.saved.First:
 		// Whether to recycle or delete depends on whether the spare segments fit, so wait until that is known.
-		if s.sparesReady() || s.full {
+		if s.SparesAreReady() || s.full {
 			s.removeDropped()
 		}
 	case s.Formatting() && now-r.stillSince >= formatPause:

@@ -23,6 +23,7 @@ type space struct {
 	preparing bool
 	prepareAt time.Duration
 	full      bool
+	lacksRoom bool // See LacksRoom.
 	rationed  bool
 	// wanted is how far one segment's file should reach, beyond the usual size, and widened how far one is known to.
 	wanted, widened wire.Position
@@ -47,6 +48,9 @@ func (s segments) holds(segment wire.Segment) bool { return s.from <= segment &&
 
 // Full reports whether the disk has only its reserve left.
 func (s *Store) Full() bool { return s.full }
+
+// LacksRoom says whether another file cannot have the room that it needs. The disk is full meanwhile.
+func (s *Store) LacksRoom(lacks bool) { s.lacksRoom = lacks }
 
 // Ration says whether to take on frames only for segments that are allocated, even while the disk is not known to be full.
 func (s *Store) Ration(rationed bool) { s.rationed = rationed }
@@ -98,14 +102,14 @@ func (s *Store) DropsCouldClearQueue(filesIn func(from, to wire.Segment) int64) 
 // WaitsForRoom reports whether the queue stands still behind a write that found no room.
 func (s *Store) WaitsForRoom() bool { return s.retryAt != 0 }
 
-// sparesReady reports whether the segment being written and the spare ones are all known to be allocated.
-func (s *Store) sparesReady() bool {
+// SparesAreReady reports whether the segment being written and the spare ones are all known to be allocated.
+func (s *Store) SparesAreReady() bool {
 	current := s.end.mark.End.Segment()
 	return s.prepared.holds(current) && s.prepared.holds(current+spareSegments)
 }
 
 // HasSpareRoom reports whether the log has all the room that it needs, so that any more may go to other files.
-func (s *Store) HasSpareRoom() bool { return !s.full && s.sparesReady() }
+func (s *Store) HasSpareRoom() bool { return !s.full && s.SparesAreReady() }
 
 // HasReserve reports whether a whole segment is allocated beyond the one being written. Until the store has tried, it
 // cannot know whether the disk is full.
@@ -195,7 +199,7 @@ func (s *Store) prepareAhead(now time.Duration) {
 	case !s.reaches(wanted):
 		s.allocate(now, wanted.Segment(), int(wanted.Within()), func() { s.widened = wanted })
 	default:
-		if s.setFull(s.full && s.retryAt != 0); !s.full {
+		if s.setFull(s.lacksRoom || s.full && s.retryAt != 0); !s.full {
 			s.prepareExtra(now, run, run.before-current-spareSegments-1)
 		}
 	}

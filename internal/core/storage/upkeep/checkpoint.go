@@ -1,7 +1,6 @@
 package upkeep
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -29,8 +28,8 @@ type checkpoints struct {
 	hintsAt       time.Duration
 	savedRemovals int // How many removed replicas the manifest's commit position covers.
 	removals      int // How many the latest checkpoint lists.
-	// reserved is how large each checkpoint file has been made ahead of need, in this run.
-	reserved  [2]int
+	// reserved is how large both checkpoint files have been made ahead of need, in this run.
+	reserved  int
 	reserveAt time.Duration
 	largest   [2]int // The largest state that each file is known to have held.
 	growth    int
@@ -45,8 +44,8 @@ func (k *checkpoints) noteGrowth(now time.Duration, stateBytes int, current stor
 	const measuredWithin = 2 * time.Second
 	k.largest[current.File] = max(k.largest[current.File], int(current.Length))
 	growth := 0
-	for file, largest := range k.largest {
-		growth += max(stateBytes-max(largest, k.reserved[file]), 0)
+	for _, largest := range k.largest {
+		growth += max(stateBytes-max(largest, k.reserved), 0)
 	}
 	if growth >= k.growth || now-k.growthAt > measuredWithin {
 		k.growth, k.growthAt = growth, now
@@ -128,31 +127,30 @@ func (u *Upkeep) checkpoint() {
 	})
 }
 
-// reserveCheckpoint keeps the spare file larger than the state. Retention and collections free only what lies before the checkpoint, so a disk
-// that other files have filled must still be able to save the next.
+// reserveCheckpoint keeps both files larger than the state. Retention and collections free only what lies before the checkpoint, so
+// a disk that cannot is full. If it went on, the state would outgrow them, and then nothing could free it.
 func (u *Upkeep) reserveCheckpoint() {
 	k, current := &u.checkpoints, u.Store.Manifest().Checkpoint
 	stateBytes := max(u.State.SnapshotBytes(), int(current.Length))
 	k.noteGrowth(u.now, stateBytes, current)
-	growth, spare := reserveFor(stateBytes), 1-current.File
-	mayCollect := u.State.Cleaning.LastRemoval > 0 && !u.config.Node.IsGateway()
-	if !u.config.dropsSegments() && !mayCollect || stateBytes+growth/2 <= k.reserved[spare] {
+	growth := reserveFor(stateBytes)
+	if u.config.Node.IsGateway() || stateBytes+growth/2 <= k.reserved {
+		u.Store.LacksRoom(false)
 		return
 	}
-	if u.now < k.reserveAt || !u.spareFileFree() || !u.Store.HasSpareRoom() {
+	if u.now < k.reserveAt || !u.spareFileFree() || !u.Store.SparesAreReady() {
 		return
 	}
 	k.writing = true // A failed allocation cuts the file back, so nothing else may write to it meanwhile.
 	store.Start(u.Jobs, store.JobPrepare, func(devices store.Devices) (int, error) {
-		return stateBytes + growth, current.ReserveNext(devices.Disk, stateBytes+growth)
+		return stateBytes + growth, current.ReserveFiles(devices.Disk, stateBytes+growth)
 	}, func(size int, err error) {
-		k.writing = false
-		// The store is not told of a lack of room, or it would delete for this the files that the log is about to reuse.
-		if errors.Is(err, store.ErrNoSpace) || !u.Store.Check(err) {
-			k.reserveAt = u.now + u.config.Checkpoint
+		if k.writing = false; u.Store.Check(err) {
+			k.reserved = size
 			return
 		}
-		k.reserved[spare] = size
+		k.reserveAt = u.now + u.config.Retry
+		u.Store.LacksRoom(true)
 	})
 }
 
@@ -164,7 +162,7 @@ func (k *checkpoints) shrink(u *Upkeep) {
 	current := u.Store.Manifest().Checkpoint
 	size := max(u.State.SnapshotBytes(), int(current.Length))
 	size += reserveFor(size)
-	if max(k.largest[0], k.largest[1], k.reserved[0], k.reserved[1]) <= 2*size || !u.spareFileFree() {
+	if max(k.largest[0], k.largest[1], k.reserved) <= 2*size || !u.spareFileFree() {
 		return
 	}
 	k.writing = true
@@ -173,9 +171,7 @@ func (k *checkpoints) shrink(u *Upkeep) {
 	}, func(_ struct{}, err error) {
 		k.writing = false
 		u.Store.Check(err)
-		for file := range k.largest {
-			k.largest[file], k.reserved[file] = min(k.largest[file], size), min(k.reserved[file], size)
-		}
+		k.largest, k.reserved = [2]int{min(k.largest[0], size), min(k.largest[1], size)}, min(k.reserved, size)
 	})
 }
 

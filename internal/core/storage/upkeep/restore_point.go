@@ -69,3 +69,6 @@ func (c *clearance) allow(u *Upkeep, before wire.Segment, wait time.Duration) wi
 func (u *Upkeep) ClearToDelete(before wire.Segment) bool {
 	return u.leadsExpiry() && u.expiry.clearance.allow(u, before, 0) == before
 }
+
+// DeletionAwaitsSeal reports whether only the open segment keeps ClearToDelete false.
+func (u *Upkeep) DeletionAwaitsSeal() bool { return u.expiry.clearance.point.awaitsSeal(u) }

@@ -1,0 +1,222 @@
+package replica_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tideline/internal/check/knownbug"
+	"tideline/internal/core/wire"
+	"tideline/internal/sim/disk"
+	"tideline/internal/sim/lockstep"
+)
+
+func TestADeletionIsTakenOnDisksThatAreWhollyFull(t *testing.T) {
+	t.Parallel()
+	c := newUnarchived(t, 60)
+	for range 40 {
+		c.do(t, lockstep.Append("", 0, "s", make([]byte, sampledBatch)))
+	}
+	for _, disk := range c.disks {
+		disk.Capacity = disk.Used()
+	}
+	for c.codeOf(lockstep.Append("", 0, "kept", nil)) == wire.OK {
+	}
+	for _, request := range []*wire.TopicRequest{{Action: wire.TrimStream, Name: "s", Before: 40}, {Action: wire.DeleteTopic, Name: "s"}} {
+		if code := c.codeOf(request); code == wire.DiskFull {
+			t.Errorf("action %v, which would free room, was refused for the lack of it", request.Action)
+		} else if code != wire.OK {
+			t.Errorf("%+v got %v", request, code)
+		}
+	}
+}
+
+func TestATopicIsCompactedOnNearlyFullDisks(t *testing.T) {
+	t.Parallel()
+	const keys, records = 3, 60
+	leftWith := func(room int64) int {
+		c := newUnarchived(t, 60)
+		c.do(t, &wire.TopicRequest{Name: "table", Partitions: 1}, configure("table", "cleanup.policy", "compact"))
+		for i := range records {
+			request := lockstep.Append("", 0, "table", nil)
+			request.Batches[0].Batch = wire.NewBatch(wire.Record{Key: fmt.Append(nil, i%keys), Value: make([]byte, sampledBatch)})
+			c.do(t, request)
+		}
+		for _, disk := range c.disks {
+			disk.Capacity = disk.Used() + room
+		}
+		check(t, c.Wait(30*time.Second))
+		batches, err := c.ReadWith(c.Members[0], wire.ReadRequest{Streams: []string{"table"}, Credit: 1 << 30})
+		check(t, err)
+		return len(batches)
+	}
+	if left := leftWith(30 * sampledSegment); left == records {
+		t.Fatal("it is not compacted even with room")
+	}
+	if leftWith(sampledSegment) == records {
+		t.Errorf("30 s later it still has all %d records of %d keys, whose latest would fit five times", records, keys)
+	}
+}
+
+// fillUp lets other files take all that is free, and appends until that is refused.
+func (c *trio) fillUp() {
+	for _, disk := range c.disks {
+		disk.Capacity = disk.Used()
+	}
+	for c.codeOf(lockstep.Append("", 0, "s", make([]byte, sampledBatch))) == wire.OK {
+	}
+}
+
+// expectRoomSoon wants room for four segments, and so many batches of the stream "kept".
+func (c *trio) expectRoomSoon(kept int) {
+	c.Helper()
+	check(c.T, c.Wait(time.Minute))
+	for i := range 70 {
+		if code := c.codeOf(lockstep.Append("", 0, "after", make([]byte, sampledBatch))); code != wire.OK {
+			c.Fatalf("append %d got %v: %d segments are deleted, and a disk has %d bytes", i, code, c.deleted(), c.disks[0].Used())
+		}
+	}
+	if found, err := c.ReadWith(c.Members[0], wire.ReadRequest{Streams: []string{"kept"}, Credit: 1 << 30}); len(found) != kept {
+		c.Errorf("%d batches were kept, of %d: %v", len(found), kept, err)
+	}
+}
+
+func (c *trio) appendBatches(count int, streams ...string) {
+	for i := range count {
+		c.mustWrite(func() wire.Write { return lockstep.Append("", 0, streams[i%len(streams)], make([]byte, sampledBatch)) })
+	}
+}
+
+func TestARemovalFreesDisksThatAreWhollyFull(t *testing.T) {
+	t.Parallel()
+	for _, action := range []wire.TopicAction{wire.DeleteTopic, wire.DeleteStream, wire.TrimStream} {
+		for _, rowIsCold := range []bool{false, true} {
+			t.Run(fmt.Sprint(action, rowIsCold), func(t *testing.T) {
+				const batches = 170
+				c := newUnarchived(t, 60)
+				for i := 0; rowIsCold && i < len(c.configs); i++ {
+					c.configs[i].Limits.GenerationBytes = 1500
+				}
+				c.restart(0, 1, 2)
+				c.appendBatches(batches, "old")
+				for i := range 200 {
+					c.do(t, lockstep.Append("", 0, fmt.Sprint("other/", i), nil))
+				}
+				c.fillUp()
+				request := &wire.TopicRequest{Action: action, Name: "old"}
+				if action != wire.DeleteTopic {
+					request.Before = batches
+				}
+				c.do(t, request)
+				c.expectRoomSoon(1)
+			})
+		}
+	}
+}
+
+// What is live is five times the reserve, and lies in every segment. So each collection makes the room for the next.
+func TestFullDisksAreFreedAStepAtATimeAmongLiveEntries(t *testing.T) {
+	t.Parallel()
+	c := newUnarchived(t, 200)
+	c.appendBatches(1700, "s", "s", "s", "s", "s", "s", "s", "s", "s", "kept")
+	c.fillUp()
+	c.do(t, &wire.TopicRequest{Action: wire.DeleteTopic, Name: "s"})
+	c.expectRoomSoon(1 + 170)
+}
+
+// Each collection copies again all that the last one did, so here the second gains nothing.
+func TestFullDisksAreFreedThoughHalfOfEachSegmentIsLive(t *testing.T) {
+	t.Parallel()
+	bug, c := knownbug.Expect(t, "room-2"), newUnarchived(t, 60)
+	c.appendBatches(340, "s", "kept")
+	c.fillUp()
+	c.do(t, &wire.TopicRequest{Action: wire.DeleteTopic, Name: "s"})
+	check(t, c.Wait(time.Minute))
+	for i := range 70 {
+		if c.codeOf(lockstep.Append("", 0, "after", make([]byte, sampledBatch))) == wire.DiskFull {
+			bug.Errorf("the deletion of 170 batches made room for %d", i)
+			return
+		}
+	}
+}
+
+// The log is smaller than retain_mb, so nothing would be dropped.
+func TestADeletionFreesFullDisksThatHaveAnArchive(t *testing.T) {
+	t.Parallel()
+	c := newSampled(t, 60, disk.NewArchive(1))
+	for i := range c.configs {
+		c.configs[i].RetainBytes = 50 * sampledSegment
+	}
+	c.restart(0, 1, 2)
+	c.appendBatches(170, "s")
+	c.fillUp()
+	c.do(t, &wire.TopicRequest{Action: wire.DeleteTopic, Name: "s"})
+	c.expectRoomSoon(1)
+}
+
+func TestWhatMayBeSentWithoutEndLeavesRoomForADeletion(t *testing.T) {
+	t.Parallel()
+	c := newUnarchived(t, 60)
+	c.appendBatches(170, "s")
+	for range 600 {
+		c.do(t, lockstep.Append("", 0, "trimmed", nil))
+	}
+	c.fillUp()
+	term, trimmed := c.Members[0].Status().Term, wire.Offset(0)
+	for _, next := range []func() wire.Write{
+		func() wire.Write {
+			return &wire.GroupRequest{Term: term, ChangeGroup: wire.ChangeGroup{Name: "g", Group: wire.Group{Roster: []byte{1}}}}
+		},
+		func() wire.Write {
+			trimmed++
+			return &wire.TopicRequest{Action: wire.TrimStream, Name: "trimmed", Before: trimmed}
+		},
+	} {
+		saved := 0
+		for ; c.codeOf(next()) == wire.OK; saved++ {
+		}
+		if saved == 0 || trimmed >= 600 {
+			t.Fatalf("%d were saved of %T", saved, next())
+		}
+	}
+	c.do(t, &wire.TopicRequest{Action: wire.DeleteTopic, Name: "s"})
+	c.expectRoomSoon(1)
+}
+
+func TestACompactedTopicDoesNotKeepFullDisksFull(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		keys    int
+		deletes bool
+	}{{3, false}, {3, true}, {30, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			c := newUnarchived(t, 60)
+			if test.deletes {
+				c.appendBatches(170, "s")
+			}
+			c.do(t, &wire.TopicRequest{Name: "table", Partitions: 1}, configure("table", "cleanup.policy", "compact"))
+			for i := range 170 {
+				request := lockstep.Append("", 0, "table", nil)
+				request.Batches[0].Batch = wire.NewBatch(wire.Record{Key: fmt.Append(nil, i%test.keys), Value: make([]byte, sampledBatch)})
+				c.do(t, request)
+			}
+			c.fillUp()
+			if check(t, c.Wait(20*time.Second)); test.deletes {
+				c.do(t, &wire.TopicRequest{Action: wire.DeleteTopic, Name: "s"})
+			}
+			c.expectRoomSoon(1)
+		})
+	}
+}
+
+func TestAUserWhoHasWrittenItsShareMayDeleteIt(t *testing.T) {
+	t.Parallel()
+	c := newShared(t, 20)
+	c.fillAs("mallory")
+	for _, request := range []*wire.TopicRequest{{Action: wire.TrimStream, Before: 1}, {Action: wire.DeleteTopic}} {
+		request.Name, request.Owner = "mallory", "mallory"
+		if code := c.try(request); code != wire.OK {
+			t.Errorf("action %v got %v", request.Action, code)
+		}
+	}
+}
