@@ -71,6 +71,9 @@ func (f *workloadFlags) options(command *cobra.Command) (options perf.Options, e
 	if err := w.Check(); err != nil {
 		return options, err
 	}
+	if w.Does(workload.Disconnect) {
+		return options, fmt.Errorf("the fault %q needs tideline bench, since handshakes are not modelled", workload.Disconnect)
+	}
 	if f.relays < w.RelaysNeeded() || f.relays > wire.MaxRelays {
 		return options, fmt.Errorf("for this workload, --relays must be from %d to %d", w.RelaysNeeded(), wire.MaxRelays)
 	}
