@@ -65,7 +65,9 @@ func TestFullDisksRefuseAndThenResume(t *testing.T) {
 }
 
 func TestDeletingATopicFreesDisksThatAreWhollyFull(t *testing.T) {
-	cluster := startCluster(t, func(settings *config.Config) { settings.RetainMB, settings.SegmentMB, settings.Archive = 0, 2, config.Archive{} })
+	cluster := startCluster(t, func(settings *config.Config) {
+		settings.RetainMB, settings.SegmentMB, settings.Archive = 0, 2, config.Archive{}
+	})
 	log := cluster.client(client.Config{})
 	kept, bulk := client.Record{Stream: "kept", Value: []byte("v")}, client.Record{Stream: "bulk", Value: make([]byte, 500_000)}
 	saved, appendBulk := 0, func() error {
