@@ -1757,3 +1757,8 @@ so the test founds that cluster and looks there. Its changes and their timing ar
 
 `TestDisksAreCuredThoughTheStateGrowsAfterTheyFill` (H1) required that appends be saved while no checkpoint file could grow, and then that the disks be cured. The fix refuses those appends, so the test now accepts
 that refusal. It still fills the disks, writes until it is refused, and requires that appends resume, now with no room added. Not yet checked by anyone else.
+
+## Packs of no bytes
+
+Plans without trims had `pack-bytes` and `cleaner-keys` of 0, since their cleaner never ran. Full disks now set it going at once, and it divided by that. Drawn plans now draw both,
+and the saved plans that fill a disk have the defaults. No step or expectation changed. Not yet checked by anyone else.

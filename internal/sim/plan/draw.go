@@ -179,12 +179,13 @@ func DrawWithKafka(seed uint64) *Plan {
 	p.Admins = chance.New(seed, "admins", 0).OneIn(3)
 	p.Workers = chance.New(seed, "workers", 0).OneIn(2)
 	p.Transactions = chance.New(seed, "transactions", 0).OneIn(2)
+	cleaning := chance.New(seed, "cleaning", 0)
 	if p.Trims {
 		p.misdateOne(trims)
-		cleaning := chance.New(seed, "cleaning", 0)
 		p.Replica.Timing.CleanPause = chance.Scale(cleaning, 200*time.Millisecond, 3*time.Second)
-		p.Replica.Limits.PackBytes, p.Replica.Limits.CleanerKeys = chance.Scale(cleaning, 512, 12<<10), chance.Scale(cleaning, 2, 64)
 	}
+	// Full disks set the cleaner going without its pause.
+	p.Replica.Limits.PackBytes, p.Replica.Limits.CleanerKeys = chance.Scale(cleaning, 512, 12<<10), chance.Scale(cleaning, 2, 64)
 	return p
 }
 
