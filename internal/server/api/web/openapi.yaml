@@ -774,6 +774,9 @@ components:
             low: {type: boolean, description: "It lasts under an hour, or would hold under four segments."}
         disk_full: {type: boolean}
         disk_rationed: {type: boolean}
+        release: {type: string, description: "Of the node's program, such as 0.2.0."}
+        format: {type: integer, description: "The cluster's, as far as the node knows."}
+        newest_format: {type: integer, description: "The newest that its release knows. While that is higher, an upgrade has yet to be finalized."}
         unconfirmed_resumes: {$ref: "#/components/schemas/Number"}
         absent_voters: {type: array, items: {type: integer}, description: The voters that it is not in touch with.}
         waiting:

@@ -15,6 +15,10 @@ type statusReply struct {
 	Source   wire.NodeID    `json:"source"`
 	Zone     string         `json:"zone,omitempty"`
 
+	Release      string      `json:"release"`
+	Format       wire.Format `json:"format"`
+	NewestFormat wire.Format `json:"newest_format"`
+
 	Entries      wire.Index   `json:"entries"`
 	Streams      uint64       `json:"streams"`
 	Clients      uint64       `json:"clients"`
@@ -109,6 +113,7 @@ func statusOf(s *wire.Status) *statusReply {
 	return &statusReply{
 		Cluster: s.Cluster, ID: s.Node, Role: s.Role.String(), Standing: s.Standing.String(), Term: s.Term,
 		Leader: s.Leader, Members: membersOf(s.Members), Relays: membersOf(s.Relays), Source: s.Source, Zone: s.Zone,
+		Release: s.Release.Name, Format: s.Format, NewestFormat: s.Release.Newest,
 		Entries: s.Entries, Streams: s.Streams, Clients: s.Clients,
 		MissingBytes: s.MissingBytes, FirstLocal: s.FirstLocal, Archived: s.Archived, DiskFull: s.DiskFull, DiskRationed: s.DiskRationed,
 		Unconfirmed: s.Unconfirmed, Absent: s.Absent, Waiting: waitOf(s.Wait), Archive: archiveOf(s), Room: roomOf(s.Room),
