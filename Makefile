@@ -5,7 +5,7 @@
 .NOTPARALLEL:
 
 .PHONY: build test quick tools client-tools browser-tools deploy-tools lint unit race sweep clients ecosystem browser deploy dist installs
-.PHONY: mutants mutant-replay mutant-seeds fuzz fuzzers cost forget-known-bugs promises soak
+.PHONY: mutants mutant-replay mutant-seeds fuzz fuzzers cost forget-known-bugs promises soak turnover
 
 # RUN takes only the jobs whose names match a regular expression. SEEDS and NEW_SEEDS, as in 1..500, replace the sweep's own.
 QUEUE = go run ./test/queue $(if $(value RUN),-run '$(value RUN)') $(if $(SEEDS),-seeds $(SEEDS)) $(if $(NEW_SEEDS),-new-seeds $(NEW_SEEDS))
@@ -68,6 +68,10 @@ unit race clients browser sweep: build
 # Sweeps fresh seeds on idle cores until it is interrupted, and saves the plan of each that fails in failures/.
 soak: build
 	bin/tideline sim soak
+
+# Half an hour of load while the archive turns over, with erasures and kills. It is no part of `make test`.
+turnover: build
+	go run ./test/turnover $(FLAGS)
 
 # The black-box check of test/promises/promises.md, on real processes. It needs root, and is no part of `make test`.
 ROUNDS ?= doctored all

@@ -105,9 +105,11 @@ func (erasedLog) InDoubt(failure error, detail string) error {
 }
 
 // AwaitErasure returns once the bytes of an erasure have left every replica, the archive, and every relay that has not been retired. It
-// tells progress, unless that is nil, what it waits for whenever that changes. One that a restore has lost gives [ErrInvalid].
+// tells progress, unless that is nil, what it waits for whenever that changes, and every few seconds how far the copy has come.
+// One that a restore has lost gives [ErrInvalid].
 func (c *Client) AwaitErasure(ctx context.Context, number uint64, progress func(string)) error {
-	const pause = 250 * time.Millisecond
+	const pause, estimatePause = 250 * time.Millisecond, 5 * time.Second
+	var estimatedAt time.Time
 	var wiped wire.RelaySet // Each need say so only once.
 	for told := ""; ; {
 		status, err := c.Status(ctx)
@@ -122,6 +124,14 @@ func (c *Client) AwaitErasure(ctx context.Context, number uint64, progress func(
 		}
 		if awaited == "" {
 			return nil
+		}
+		if collection := status.Removal.Collection(); awaited == awaitsCopy && collection != "" {
+			awaited += ": the collection " + collection
+			if status.Removal.CollectionWait == "" && time.Since(estimatedAt) < estimatePause {
+				awaited = told
+			} else if status.Removal.CollectionWait == "" {
+				estimatedAt = time.Now()
+			}
 		}
 		if awaited != told && progress != nil {
 			progress(awaited)
@@ -145,6 +155,8 @@ func (s *Status) erasureNumbers() (latest wire.ErasureNumbers) {
 	return latest
 }
 
+const awaitsCopy = "the live entries to be copied"
+
 func (s *Status) awaitedBy(place uint64) string {
 	var furthest ErasureStatus
 	var unwiped []int
@@ -166,7 +178,7 @@ func (s *Status) awaitedBy(place uint64) string {
 	unasked, disks := s.unaskedRelays()
 	switch {
 	case furthest.Collected < place:
-		return "the live entries to be copied"
+		return awaitsCopy
 	case len(unwiped) > 0:
 		return fmt.Sprint("the nodes ", unwiped, " to wipe their disks")
 	case len(unasked) > 0 && disks.Wiped < place:

@@ -68,6 +68,7 @@ type ReplicaStatus struct {
 
 	Archive  ArchiveStatus
 	Erasures ErasureStatus
+	Removal  RemovalStatus // Only a leader knows most of it.
 }
 
 // DiskRoom is what a node's disk has left.
@@ -113,7 +114,7 @@ func replicaStatusOf(s *wire.Status) *ReplicaStatus {
 	status.LagIsUnknown, status.Room = s.LagIsUnknown, DiskRoom(s.Room)
 	status.releases = s.Releases
 	status.Absent, status.Wait = idsOf(s.Absent), waitOf(s.Wait)
-	status.Archive, status.Erasures = archiveStatusOf(s), ErasureStatus(s.Erasures)
+	status.Archive, status.Erasures, status.Removal = archiveStatusOf(s), ErasureStatus(s.Erasures), removalStatusOf(s)
 	for _, span := range s.Unfound {
 		status.Unfound = append(status.Unfound, Loss{span})
 	}
@@ -139,6 +140,7 @@ type Status struct {
 	Wait    *Wait  // Why the cluster saves nothing, or nil.
 
 	Archive ArchiveStatus // As the best informed replica sees it.
+	Removal RemovalStatus
 }
 
 // ErrRelayAvoided is the Err of a relay that was not asked, because of Config.TrustRelays or Config.AvoidRelays.
@@ -190,6 +192,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	}
 	slices.SortFunc(status.Nodes, func(a, b Node) int { return a.ID - b.ID })
 	status.Wait = status.clusterWait()
+	status.noteRemoval()
 	return status, nil
 }
 

@@ -88,6 +88,7 @@ func printStatus(output io.Writer, status client.Status) error {
 	}
 	printUpgrade(output, status)
 	printArchive(output, status)
+	printRemoval(output, status.Removal)
 	return printSharedAnchors(output, status)
 }
 
@@ -196,6 +197,7 @@ type statusJSON struct {
 	Waiting *waitJSON  `json:"waiting,omitempty"`
 
 	Archive   client.ArchiveStatus `json:"archive"`
+	Removal   client.RemovalStatus `json:"removal"`
 	Placement string               `json:"placement_warning,omitempty"`
 }
 
@@ -265,7 +267,7 @@ type roomJSON struct {
 func statusAsJSON(status client.Status) statusJSON {
 	object := statusJSON{Cluster: status.Cluster, Log: status.Log, Leader: status.Leader, Nodes: []nodeJSON{}, Waiting: waitAsJSON(status.Wait)}
 	object.Format, _ = status.Formats()
-	object.Archive, object.Placement = status.Archive, placementOf(status)
+	object.Archive, object.Removal, object.Placement = status.Archive, status.Removal, placementOf(status)
 	for _, node := range status.Nodes {
 		row := nodeJSON{
 			ID: node.ID, Role: unreachable, Addr: node.Addr, Peer: node.Peer, Kafka: node.Kafka, HTTP: node.HTTP,

@@ -257,7 +257,7 @@ func (re *rehearsals) checkSuccessor(next *lockstep.Cluster, oldest, kept, owed 
 		if end := endOfPieces(batches, results[0].Index-results[0].Index%wire.LeapUnit+kept); results[0].Index != end {
 			return fmt.Errorf("%d entries are kept, pieces follow up to %d, and the next append gave %+v", kept, end, *results[0])
 		}
-		lacking := re.compareServed(batches, oldest, owed, end, next.Now())
+		lacking := cmp.Or(re.compareServed(batches, "", oldest, owed, end, next.Now()), re.compareCarried(next, member, oldest, owed, end))
 		if lacking != nil {
 			return fmt.Errorf("the new replica %d %w", member.Status().Node, lacking)
 		}
@@ -295,8 +295,23 @@ func endOfPieces(batches []wire.Delivery, from wire.Index) wire.Index {
 	return from
 }
 
-// compareServed checks a rescued log's batches against the committed ones. Only those of the trimmed topic may have been cut.
-func (re *rehearsals) compareServed(batches []wire.Delivery, oldest, owed wire.Index, end wire.Position, since time.Duration) (wrong error) {
+// compareCarried reads each partition that has outlived the start of the log.
+func (re *rehearsals) compareCarried(next *lockstep.Cluster, member *lockstep.Member, oldest, owed wire.Index, end wire.Position) error {
+	for number := range ledger.TrimmedPartitions {
+		stream := wire.PartitionStream(ledger.TrimmedTopic, number)
+		if own := re.ledger.Cleaning.OldestAt(stream, end, oldest); re.plan.Trims && own < oldest {
+			request := wire.ReadRequest{Streams: []string{stream}, Origin: wire.FromOldest, Linearizable: true, SkipRemoved: true, Credit: 1 << 30}
+			batches, err := readOn(next, member, request)
+			if err = cmp.Or(err, re.compareServed(batches, stream, own, owed, end, next.Now())); err != nil {
+				return fmt.Errorf("in %q %w", stream, err)
+			}
+		}
+	}
+	return nil
+}
+
+// compareServed checks a rescued log's batches, or one stream's, against the committed ones. Only those of the trimmed topic may have been cut.
+func (re *rehearsals) compareServed(batches []wire.Delivery, stream string, oldest, owed wire.Index, end wire.Position, since time.Duration) (wrong error) {
 	whole, records := map[wire.Index]wire.Batch{}, map[wire.Index]wire.Record{}
 	var next wire.Index
 	for _, served := range batches {
@@ -316,7 +331,7 @@ func (re *rehearsals) compareServed(batches []wire.Delivery, oldest, owed wire.I
 	re.ledger.Batches(func(want wire.Delivery) {
 		index, offset := want.Index, want.Batch.Offset()
 		switch {
-		case index < oldest || wrong != nil:
+		case index < oldest || wrong != nil || stream != "" && want.Stream != stream:
 		case ledger.IsTrimmable(want.Stream):
 			_ = want.Batch.Records(func(record wire.Record) { // It was parsed as it committed.
 				mayLack, mustLack := re.ledger.Cleaning.RescuedFate(want.Stream, offset, owed)

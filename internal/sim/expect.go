@@ -76,6 +76,8 @@ func (ex *expectations) step(a action) {
 		met = ex.usesTrimmedTopic(a)
 	case plan.ExpectDisposal:
 		ex.archivist.expectDisposal()
+	case plan.ExpectRemoval:
+		ex.expectRemovalToKeepUp(a.Time)
 	case plan.ExpectRate:
 		ex.rate(a)
 	case plan.ExpectPrompt:

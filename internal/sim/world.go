@@ -109,7 +109,7 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	}
 	w.founders = firstMachines(p.Replicas)
 	rules := ledger.Rules{Founders: w.founders, StrictRecovery: p.Replica.StrictRecovery, DeleteOld: p.Replica.DeleteOld}
-	rules.RetainBytes, rules.ArchiveBytes = p.Replica.RetainBytes, p.Replica.ArchiveBytes
+	rules.RetainBytes, rules.ArchiveBytes, rules.ArchiveAge = p.Replica.RetainBytes, p.Replica.ArchiveBytes, p.Replica.ArchiveAge
 	if p.Keeper != 0 {
 		rules.Keepers = place.SetOf(wire.NodeID(p.Keeper))
 	}

@@ -10,7 +10,6 @@ import (
 	"flag"
 	"fmt"
 	"log"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -21,6 +20,7 @@ import (
 
 	"tideline/internal/server/config"
 	"tideline/internal/tools/local"
+	"tideline/test/mocks3"
 )
 
 var (
@@ -49,17 +49,14 @@ func run(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	if err := os.Mkdir(filepath.Join(dir, "objects"), 0o700); err != nil {
+	t := new(trial)
+	if t.store, err = mocks3.Start(dir, *delay, *rate*1e6); err != nil {
 		return err
 	}
-	t := &trial{store: &store{dir: dir, delay: *delay, bytesPerSecond: *rate * 1e6}}
-	server := httptest.NewServer(t.store)
-	defer server.Close()
+	defer t.store.Close()
 	t.Cluster, err = local.Open(local.Options{
 		Dir: filepath.Join(dir, "cluster"), Binary: *program, RetainMB: *retainMB, Prewarm: true,
-		Configure: func(settings *config.Config) {
-			settings.Archive = config.Archive{S3: &config.S3{Endpoint: server.URL, Region: "here", Bucket: bucket, AccessKey: "a", SecretKey: "s"}}
-		},
+		Configure: func(settings *config.Config) { settings.Archive = t.store.Archive() },
 	})
 	if err != nil {
 		return err

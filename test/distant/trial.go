@@ -11,6 +11,7 @@ import (
 	"tideline/client"
 	"tideline/internal/core/wire"
 	"tideline/internal/tools/local"
+	"tideline/test/mocks3"
 )
 
 const (
@@ -24,7 +25,7 @@ var errLoadEnded = errors.New("the load ended first: give it a longer -length")
 
 type trial struct {
 	*local.Cluster
-	store   *store
+	store   *mocks3.Store
 	samples []sample // The leader's, in order.
 	// usualGets and usualBytes are what the replicas read from the store in a second without any replay.
 	usualGets, usualBytes float64
@@ -74,7 +75,7 @@ func (t *trial) awaitAll(ctx context.Context, holds func(*wire.Status) bool) (sa
 func (t *trial) latest() sample { return t.samples[len(t.samples)-1] }
 
 func (t *trial) steady(ctx context.Context) error {
-	from, gets, sent, lag := t.latest(), t.store.gets.Load(), t.store.sent.Load(), uint64(0)
+	from, gets, sent, lag := t.latest(), t.store.Gets.Load(), t.store.Sent.Load(), uint64(0)
 	to, err := t.await(ctx, func(s sample) bool {
 		lag = max(lag, s.Archive.LagSeconds)
 		return s.at.Sub(from.at) >= steadyFor
@@ -83,7 +84,7 @@ func (t *trial) steady(ctx context.Context) error {
 		return err
 	}
 	seconds := to.at.Sub(from.at).Seconds()
-	t.usualGets, t.usualBytes = float64(t.store.gets.Load()-gets)/seconds, float64(t.store.sent.Load()-sent)/seconds
+	t.usualGets, t.usualBytes = float64(t.store.Gets.Load()-gets)/seconds, float64(t.store.Sent.Load()-sent)/seconds
 	fmt.Printf("lag: at most %d s, at %.0f entries/s\n", lag, float64(to.Entries-from.Entries)/seconds)
 	return nil
 }
@@ -92,9 +93,9 @@ func (t *trial) steady(ctx context.Context) error {
 func (t *trial) backlog(ctx context.Context) error {
 	const inFlight = 12
 	before := t.latest()
-	t.store.refusesPuts.Store(true)
+	t.store.RefusesPuts.Store(true)
 	from, err := t.await(ctx, func(s sample) bool { return s.at.Sub(before.at) >= outageFor })
-	t.store.refusesPuts.Store(false)
+	t.store.RefusesPuts.Store(false)
 	first, _ := t.await(ctx, func(s sample) bool { return s.Archived > from.Archived+2 })
 	to, ended := t.await(ctx, func(s sample) bool { return s.Archived+inFlight >= s.Commit.Segment() })
 	if err = cmp.Or(err, ended); err != nil {
@@ -163,7 +164,7 @@ func (t *trial) savedAt(index uint64) time.Time {
 
 // replay compares a read's time from its first entry on with the time that its entries took to be appended.
 func (t *trial) replay(ctx context.Context, log *client.Client, query client.Query) error {
-	began, gets, sent := time.Now(), t.store.gets.Load(), t.store.sent.Load()
+	began, gets, sent := time.Now(), t.store.Gets.Load(), t.store.Sent.Load()
 	var count, reached uint64
 	var start, took, stall time.Duration
 	for entry, err := range log.Read(ctx, query) {
@@ -185,6 +186,6 @@ func (t *trial) replay(ctx context.Context, log *client.Client, query client.Que
 	each := func(all int64, usual float64) float64 { return (float64(all) - usual*took.Seconds()) / float64(count) }
 	fmt.Printf("replay of 1/%.0f: %.1f times live, first entry %.1f s, stall %.2f s, %.3f requests and %.0f KiB an entry\n",
 		float64(reached)/float64(count), t.savedAt(reached).Sub(t.savedAt(0)).Seconds()/(took-start).Seconds(), start.Seconds(), stall.Seconds(),
-		each(t.store.gets.Load()-gets, t.usualGets), each(t.store.sent.Load()-sent, t.usualBytes)/1024)
+		each(t.store.Gets.Load()-gets, t.usualGets), each(t.store.Sent.Load()-sent, t.usualBytes)/1024)
 	return nil
 }

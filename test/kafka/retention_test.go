@@ -39,8 +39,7 @@ func TestTopicsReportTheRetentionThatTheyGet(t *testing.T) {
 				t.Errorf("a topic claims to keep %s bytes for %s ms", size, age)
 			}
 			_, err := c.admin().CreateTopic(c.ctx, 1, -1, map[string]*string{"retention.ms": new("-1")}, "changelog")
-			// Until an archive's terms are in the new log, such a topic is accepted, and then holds up deletion.
-			if name == "delete_old" && !errors.Is(err, kerr.InvalidConfig) {
+			if name == "delete_old" && !errors.Is(err, kerr.InvalidConfig) || name != "delete_old" && err != nil {
 				t.Errorf("a topic that must be kept for ever got %v", err)
 			}
 

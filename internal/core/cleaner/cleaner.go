@@ -7,7 +7,10 @@
 //   - compaction.go finds the partitions that are due, and compact.go is the job that keeps each key's last record.
 //   - collection.go takes the whole log's start through its stages: sample.go judges whether enough of it is dead, and collect.go is
 //     the job that copies the rest. Its segments are then deleted as under any rule, by package upkeep.
+//   - carry.go keeps the archive's rule from the topics that outlive it, until they have been copied out of its way.
 //   - room.go says how much may be copied, and what happens when the disks run short.
+//
+// status.go says how far all of that has come, and what it waits for.
 //
 // Jobs hold only snapshots. A removal is never undone, so a snapshot that is old merely keeps more.
 package cleaner
@@ -95,6 +98,10 @@ type Cleaner struct {
 	// unfitUntil follows a read that failed. The replica takes no order meanwhile, so another gets to try.
 	unfitUntil time.Duration
 	complainAt time.Duration
+	// trouble is what the last complaint waits for. It stands until troubleUntil.
+	trouble      string
+	troubleUntil time.Duration
+	sightings    []sighting
 	// outgrewAt is the last removal at the time when a collection proved too large for the last room.
 	steps      steps
 	outgrewAt  wire.Position
@@ -117,6 +124,7 @@ func (c *Cleaner) Receive(from wire.NodeID, body wire.Body) {
 	case *wire.CleanReport:
 		if l := c.leading; l != nil && from == l.worker {
 			l.heardAt, l.sealBefore, l.copyFits = c.now, body.Seal, body.CopyFits
+			l.reported, l.reportedAt = body.Collection, c.now
 		}
 	case *wire.Pack:
 		if l := c.leading; l != nil && from == l.worker {
@@ -126,7 +134,7 @@ func (c *Cleaner) Receive(from wire.NodeID, body wire.Body) {
 }
 
 func (c *Cleaner) report() {
-	c.tell(c.Node.Leader(), &wire.CleanReport{Seal: c.collection.sealBefore, CopyFits: c.collection.fitsReserve})
+	c.tell(c.Node.Leader(), &wire.CleanReport{Seal: c.collection.sealBefore, CopyFits: c.collection.fitsReserve, Collection: c.collection.status(c)})
 }
 
 // tell sends a body to a replica, which may be this one.
@@ -141,9 +149,10 @@ func (c *Cleaner) tell(to wire.NodeID, body wire.Body) {
 
 // Advance does what is due. The state must have applied everything that is committed.
 func (c *Cleaner) Advance(now time.Duration) {
-	if c.now = now; c.State.Cleaning.LastRemoval == 0 && !c.State.Topics.HasCompacted() {
+	if c.now = now; c.State.Cleaning.LastRemoval == 0 && !c.State.Topics.HasCompacted() && len(c.State.ArchiveTerms) == 0 {
 		return
 	}
+	c.noteErasures()
 	c.lead()
 	const keptPeriods = 60 // A long pass outlasts an election.
 	if now < c.leaseEndsAt {
@@ -173,7 +182,7 @@ func (c *Cleaner) savedBefore(ago int64) wire.Index {
 	return c.State.Milestones.Ago(c.order.Present, ago).Entries
 }
 
-// errOvertaken is the failure of a job that may have looked for a segment which the log has deleted since. That is no damage.
+// errOvertaken is the failure of a job that may have looked for a segment which the log has deleted since, or the disk dropped. That is no damage.
 var errOvertaken = errors.New("a deletion has overtaken the job")
 
 // read runs a job against the log as it is now.
@@ -188,17 +197,17 @@ func (c *Cleaner) readAsOf(deleted wire.Position, run func(*store.Reader) error,
 		reader.Devices = devices
 		return struct{}{}, run(reader)
 	}, func(_ struct{}, err error) {
-		if c.Disk.Review(reader); err != nil && c.State.Deleted.Start() > deleted {
+		if c.Disk.Review(reader); err != nil && (c.State.Deleted.Start() > deleted || c.Disk.NewReader().First > reader.First) {
 			err = errOvertaken
 		} else if err != nil {
-			c.complain("the cleaner cannot read the log, so removed entries keep their room and erasures wait: %v", err)
+			c.complain("the log to be readable: see the cleaning replica's warnings", "the cleaner cannot read the log, so removed entries keep their room and erasures wait: %v", err)
 		}
 		then(err)
 	})
 }
 
-func (c *Cleaner) complain(format string, arguments ...any) {
-	if c.now >= c.complainAt {
+func (c *Cleaner) complain(awaited, format string, arguments ...any) {
+	if c.trouble, c.troubleUntil = awaited, c.now+c.config.Pause/2; c.now >= c.complainAt {
 		c.complainAt = c.now + time.Minute
 		c.Board.Warn(notice.DeletionRefused, format, arguments...)
 	}

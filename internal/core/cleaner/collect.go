@@ -62,6 +62,9 @@ type collector struct {
 	// The old base's packs lie up to baseEnd, and the next from packAt on.
 	packAt, baseEnd wire.Position
 
+	passedBytes int64
+	shown       headway // As of the last step. Only the replica's thread uses it.
+
 	readAhead readAhead
 	memo      memo
 	standIns
@@ -70,7 +73,7 @@ type collector struct {
 func (c *collector) isInOldBase() bool { return c.copied != c.view.Base.End }
 
 func (c *collector) prepare(cleaner *Cleaner) bool {
-	if c.isInOldBase() {
+	if c.shown = c.headway(cleaner); c.isInOldBase() {
 		return c.readAhead.reach(cleaner, max(c.packAt, c.view.Moved).Segment(), c.baseEnd.Segment(), index.Tree{}, &c.memo)
 	}
 	return c.readAhead.reach(cleaner, c.at.Segment(), c.cut.Segment()-1, c.view.Tree, &c.memo)
@@ -133,6 +136,7 @@ func (c *collector) copyPack(pack index.Pointer) error {
 		return err
 	}
 	for i, item := range items {
+		c.passedBytes += int64(item.Length)
 		if fate := c.fates.of(item.Stream); item.Was < c.view.Floor {
 			items[i] = item.Removed(wire.CauseDeleted)
 		} else if !item.IsGap() && !item.IsBlock() && fate.causeOf(item.FirstOffset, item.End.Offset) != wire.Live {
@@ -177,7 +181,7 @@ func (c *collector) copyFrames(reader *store.Reader) error {
 			err = c.write(&c.memo, pieces)
 		}
 		if err == nil {
-			c.at, c.ahead = frames[i].End(), frames[i+1:]
+			c.at, c.ahead, c.passedBytes = frames[i].End(), frames[i+1:], c.passedBytes+int64(frames[i].SlotBytes())
 		}
 	}
 	return err

@@ -32,11 +32,14 @@ type collection struct {
 	sampleAt  time.Duration
 	sampledTo wire.Position
 
-	fates       *fates
-	slot        int    // The next to gather.
-	awaitedBase string // The stream in that slot, if its base must move first.
-	sealBefore  wire.Segment
-	pass        *pass
+	fates         *fates
+	slot          int    // The next to gather.
+	awaitedBase   string // The stream in that slot, if its base must move first.
+	sealBefore    wire.Segment
+	pass          *pass
+	job           *collector
+	copyingAt     time.Duration
+	isForErasures bool
 
 	fitsReserve bool // By its estimate.
 	progress    progress
@@ -53,6 +56,9 @@ func (k *collection) advance(c *Cleaner) {
 		case abandoned:
 			*k = collection{sampleAt: k.sampleAt, resumeAt: c.now + c.config.period()}
 		}
+	}
+	if k.pass != nil && k.isForErasures && k.pass.head.Erasures <= c.State.Cleaning.Erasures.Collected {
+		*k = collection{sampleAt: k.sampleAt} // The operator's rule has been quicker.
 	}
 	if k.pass != nil && k.isStarved(c) {
 		k.giveUp(c)
@@ -99,7 +105,7 @@ func (k *collection) gatherFates(c *Cleaner, cut wire.Position) bool {
 			return true
 		case !found:
 			return false
-		case base.Began < cut:
+		case base.Began < cut && base.Tree.End.Index > 0:
 			k.resumeAt, k.awaitedBase = 0, stream
 			return false
 		}
@@ -142,6 +148,7 @@ func (k *collection) sample(c *Cleaner) {
 		} else if cut, erasures := k.chooseCut(c, job); cut > 0 {
 			k.stage, k.pass = opening, c.newPass("", cut.Start())
 			k.pass.head.Erasures, k.pass.writer.Template.Erasures = erasures, erasures
+			k.isForErasures = erasures > c.State.Cleaning.Erasures.Collected
 			k.progressAt = c.now
 			c.report()
 			k.pass.writer.Flush(nil)
@@ -179,7 +186,7 @@ func (k *collection) chooseCut(c *Cleaner, sampled *sampling) (cut wire.Segment,
 		// A shorter cut may make the room for this one.
 		k.sampledTo, erasures = 0, log.Cleaning.Erasures.Collected
 		if cut, weight = sampled.bestCut(most); weight.dead < segmentBytes/2 || cut <= log.Deleted || len(log.Consents) > 0 {
-			c.complain("removed entries keep their room, and erasures wait, until the disks have %d MiB free for a copy of the live ones", needed>>20+1)
+			c.complain(awaitsRoom, "removed entries keep their room, and erasures wait, until the disks have %d MiB free for a copy of the live ones", needed>>20+1)
 			return 0, 0
 		}
 	}
@@ -208,5 +215,6 @@ func (k *collection) copy(c *Cleaner) {
 	job.packAt = job.baseCut
 	job.relisting = packs.NewRelisting(c.State.Cleaning.Whole, c.State.GivenUp, job.view.Moved)
 	c.starts.from = c.starts.next
-	k.stage, k.fates, k.pass.job = copying, nil, job
+	k.stage, k.fates, k.pass.job, k.job, k.copyingAt = copying, nil, job, job, c.now
+	c.troubleUntil = 0
 }

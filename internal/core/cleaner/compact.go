@@ -20,10 +20,20 @@ func hashKey(key []byte) keyHash {
 	return keyHash(hash[:])
 }
 
-// compactor is the job that makes a stream's next base. It first notes where each key last appears above the old base, for as far as its
-// table has room. It then copies the old base and that part, less what the table supersedes. A step that fails can be repeated.
+type phase uint8
+
+const (
+	notingKeys phase = iota
+	bounding         // It finds where the new base is to end, and what that covers.
+	writing
+)
+
+// compactor is the job that makes a stream's next base. It first notes where each key last appears above the old base's clean part, for as far as
+// its table has room. It then copies the old base and that part, less what the table supersedes, and the rest of the stream too if it must cover
+// that. A step that fails can be repeated.
 type compactor struct {
 	view packs.View
+	old  packs.Base
 	removals
 	writer *packs.Writer
 	rebase wire.Rebase
@@ -31,10 +41,12 @@ type compactor struct {
 	aged    wire.Index  // It leaves the log's entries from here on alone.
 	ripe    wire.Offset // The tombstones before this have been kept for long enough.
 	maxKeys int
+	// mustCover is the least that the new base may cover.
+	mustCover wire.Position
 
 	latest  map[keyHash]wire.Offset
-	copying bool
-	at, end wire.Index  // How far it has copied, and how far the table reaches.
+	phase   phase
+	at, end wire.Index  // How far it has copied, and is to.
 	offset  wire.Offset // How far it has copied, too.
 	// lostPacks is set only if the base is to be kept without those. Otherwise the stream is better read from its own index.
 	lostPacks wire.Spans
@@ -63,14 +75,17 @@ func (c *compactor) step(reader *store.Reader) error {
 
 func (c *compactor) skipExpired(floor wire.Position) wire.Position {
 	if c.relisting == nil { // That has a floor of its own.
-		c.view.Floor, c.view.Moved = floor, max(c.view.Moved, floor)
+		c.view.Floor, c.view.Moved = c.old.FloorUnder(floor), max(c.view.Moved, floor)
 	}
 	return c.view.Moved
 }
 
 func (c *compactor) compactSome(source *memo) error {
-	if !c.copying {
+	switch c.phase {
+	case notingKeys:
 		return c.noteKeys(source)
+	case bounding:
+		return c.bound(source)
 	}
 	pieces, err := c.next(source, c.at, c.end)
 	if err != nil {
@@ -80,7 +95,7 @@ func (c *compactor) compactSome(source *memo) error {
 		parts := pieces[i : i+1]
 		if gap := &pieces[i]; gap.IsGap() {
 			gap.First, gap.FirstOffset = max(gap.First, c.at), max(gap.FirstOffset, c.offset)
-		} else if parts, err = cut(nil, pieces[i], c.judgeIn(pieces[i].Item)); err != nil {
+		} else if parts, err = cut(nil, pieces[i], c.judge); err != nil {
 			return err
 		}
 		for _, part := range parts {
@@ -95,7 +110,7 @@ func (c *compactor) compactSome(source *memo) error {
 }
 
 func (c *compactor) noteKeys(source *memo) error {
-	pieces, err := c.next(source, c.end, c.aged)
+	pieces, err := c.next(source, c.rebase.CleanIndex, c.aged)
 	for i := 0; err == nil && i < len(pieces) && len(c.latest) < c.maxKeys; i++ {
 		if offset := pieces[i].FirstOffset; !pieces[i].IsGap() {
 			err = wire.Batch(pieces[i].data).Scan(func(record wire.RawRecord) {
@@ -105,29 +120,48 @@ func (c *compactor) noteKeys(source *memo) error {
 				offset++
 			})
 		}
-		c.end = pieces[i].End.Index
+		c.rebase.CleanIndex, c.rebase.CleanOffset = pieces[i].End.Index, pieces[i].End.Offset
 	}
-	c.copying = err == nil && (len(pieces) == 0 || len(c.latest) >= c.maxKeys)
+	if err == nil && (len(pieces) == 0 || len(c.latest) >= c.maxKeys) {
+		c.phase = bounding
+	}
 	return err
 }
 
-// judgeIn decides and counts the records of one batch. The base's last stays even if it is a ripe tombstone, since Kafka's consumers
-// reach a partition's end only by a record.
-func (c *compactor) judgeIn(batch packs.Item) func(wire.Offset, *wire.RawRecord) wire.Cause {
-	return func(offset wire.Offset, record *wire.RawRecord) wire.Cause {
-		if cause := c.causeAt(offset); cause != wire.Live {
-			return cause
+// bound looks for the first entry that the new base would lack. If it cannot tell, the old base's cover holds for the new one too.
+func (c *compactor) bound(source *memo) error {
+	c.end, c.rebase.Covers = max(c.rebase.CleanIndex, c.old.Tree.End.Index), c.writer.Template.Began
+	walker := packs.Walker{Source: source, StandIns: c.made}
+	err := walker.Walk(&c.view, func(end index.Place) bool { return end.Index > c.end && end.Offset > c.start }, func(item packs.Item) bool {
+		if item.Cause != wire.CauseDeleted {
+			c.rebase.Covers = item.Was
 		}
-		isLast := batch.End.Index == c.end && offset+1 == batch.End.Offset
-		isTombstone := record.Key != nil && record.Value == nil && !isLast
-		if record.Key != nil && c.latest[hashKey(record.Key)] > offset || isTombstone && offset < c.ripe {
-			return wire.CauseSuperseded
-		}
-		if c.rebase.Records++; isTombstone {
-			c.rebase.Tombstones++
-		}
-		return wire.Live
+		return item.Cause == wire.CauseDeleted
+	})
+	if err != nil {
+		c.rebase.Covers = c.old.Covers
 	}
+	if c.phase = writing; c.rebase.Covers < c.mustCover {
+		c.end, c.rebase.Covers = c.view.Tree.End.Index, c.writer.Template.Began
+	}
+	return nil
+}
+
+// judge decides and counts a record. The clean part's last stays even if it is a ripe tombstone, since Kafka's consumers reach a
+// partition's end only by a record.
+func (c *compactor) judge(offset wire.Offset, record *wire.RawRecord) wire.Cause {
+	if cause := c.causeAt(offset); cause != wire.Live || offset >= c.rebase.CleanOffset {
+		return cause
+	}
+	isLast := offset+1 == c.rebase.CleanOffset
+	isTombstone := record.Key != nil && record.Value == nil && !isLast
+	if record.Key != nil && c.latest[hashKey(record.Key)] > offset || isTombstone && offset < c.ripe {
+		return wire.CauseSuperseded
+	}
+	if c.rebase.Records++; isTombstone {
+		c.rebase.Tombstones++
+	}
+	return wire.Live
 }
 
 // next reads a step's worth of the items that end after one index, and by another.
@@ -137,7 +171,7 @@ func (c *compactor) next(source *memo, after, by wire.Index) ([]piece, error) {
 	}
 	source.scout(&c.view, after, by, stepPacks*c.writer.PackBytes)
 	var items []packs.Item
-	budget, walker := stepPacks*c.writer.PackBytes, packs.Walker{Source: source, StandIns: c.made, GivenUp: c.lostPacks}
+	budget, walker := stepPacks*c.writer.PackBytes, packs.Walker{Source: source, StandIns: c.made, GivenUp: c.lostPacks, SkipsTrimmed: true}
 	take := func(item packs.Item) bool {
 		if item.End.Index > by {
 			return false

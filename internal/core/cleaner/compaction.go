@@ -41,6 +41,9 @@ func (m *compaction) advance(c *Cleaner) {
 		case rebased:
 			c.Board.Trace(notice.StreamCompacted)
 		case underWay:
+			if m.pass.job == nil && isCarried(c.State.Base(m.pass.head.Stream), c.State.Cleaning.Expired.Start()) {
+				break // An empty base can no longer take a lost one's place.
+			}
 			isInTheWay := c.isDownToLastRoom() && c.collection.awaitedBase != "" // It may wait for room that only the collection can free.
 			if !m.terms.Compacts || m.terms == c.State.Topics.Policy(topic).Compaction && !isInTheWay {
 				return
@@ -54,24 +57,28 @@ func (m *compaction) advance(c *Cleaner) {
 		m.checkBases(c)
 	case awaited != "":
 		m.begin(c, awaited, topicconfig.Policy{})
-	case c.now >= m.resumeAt && c.State.Topics.HasCompacted():
+	case c.now >= m.resumeAt && (c.State.Topics.HasCompacted() || c.order.Horizon > 0):
 		m.sweep(c)
 	}
 }
 
 func (m *compaction) sweep(c *Cleaner) {
 	m.resumeAt = c.now + slicePause
+	c.wakeBy(m.resumeAt)
 	for rows := 0; rows < sliceRows; rows++ {
 		name, partitions, policy, found := c.State.Topics.PolicyAt(m.slot)
 		if !found {
 			m.slot, m.resumeAt = 0, c.now+c.config.period()
 			return
 		}
-		for ; policy.Compacted && m.partition < partitions; rows++ {
+		for ; (policy.Compacted || c.mustCarry(policy)) && m.partition < partitions; rows++ {
 			if rows >= sliceRows || m.pass != nil || m.probing {
 				return
 			}
-			m.consider(c, wire.PartitionStream(name, m.partition), policy)
+			stream := wire.PartitionStream(name, m.partition)
+			if hasBegun := c.mustCarry(policy) && m.carry(c, stream, policy); !hasBegun && policy.Compacted {
+				m.consider(c, stream, policy)
+			}
 			m.partition++
 		}
 		m.slot, m.partition = m.slot+1, 0
@@ -92,7 +99,7 @@ func (c *Cleaner) isRipe(base packs.Base, terms wire.Compaction) bool {
 // consider counts records where Kafka counts bytes, since that is what bounds a restore by its keys, and tombstones weigh nothing.
 func (m *compaction) consider(c *Cleaner, stream string, policy topicconfig.Policy) {
 	base, aged, floor := c.State.Base(stream), c.aged(policy), c.State.Rescues.Floor()
-	clean := max(base.Tree.End.Offset, c.State.Start(stream))
+	clean := max(base.CleanOffset, c.State.Start(stream))
 	kept := min(base.Records, uint64(floor.Between(c.State.Start(stream), clean)))
 	needed := max(1, kept*uint64(policy.DirtyPermille)/uint64(max(1000-policy.DirtyPermille, 1)))
 	dueAt, isKnown := m.dueAt[stream]
@@ -147,10 +154,13 @@ func (m *compaction) begin(c *Cleaner, stream string, policy topicconfig.Policy)
 	base, view := c.State.Base(stream), c.State.View(stream)
 	job := &compactor{
 		view: view, removals: removals{view.Start, packs.RangesOf(c.State.Cleaning.Erasures.Pending, stream)},
-		writer: &m.pass.writer, rebase: wire.Rebase{Terms: m.terms, Ripened: c.isRipe(base, m.terms)},
+		writer: &m.pass.writer, rebase: wire.Rebase{Terms: m.terms, Ripened: c.isRipe(base, m.terms), HasCover: true},
 		// A record that no reader can have yet must supersede none.
 		aged: min(c.aged(policy), c.State.Withheld.From(stream)), maxKeys: c.config.Keys, latest: make(map[keyHash]wire.Offset),
-		copying: !m.terms.Compacts, end: base.Tree.End.Index,
+		old: base,
+	}
+	if job.rebase.CleanIndex, job.rebase.CleanOffset = base.CleanIndex, base.CleanOffset; !m.terms.Compacts {
+		job.phase = bounding
 	}
 	if job.rebase.Ripened {
 		job.ripe = base.RipeningBefore

@@ -17,9 +17,12 @@ type leading struct {
 	applied          wire.Position // At the last order.
 	copyFits         bool          // See wire.CleanReport.
 	sealBefore       wire.Segment
+	reported         wire.CollectionStatus
+	reportedAt       time.Duration
 
 	collection, compaction lane
 	restUntil              time.Duration
+	cover                  cover
 }
 
 func (l *leading) laneOf(pack *wire.Pack) *lane {
@@ -35,12 +38,14 @@ func (c *Cleaner) lead() {
 		return
 	}
 	if c.leading == nil || c.leading.term != c.Node.Term() {
-		c.leading = &leading{term: c.Node.Term(), worker: c.State.Cleaning.Collection.Worker, heardAt: c.now}
+		c.leading = &leading{term: c.Node.Term(), worker: c.State.Cleaning.Collection.Worker, heardAt: c.now, reportedAt: c.now}
+		c.leading.cover = cover{sofar: noNeeds, levelAt: c.now}
 	}
 	l := c.leading
 	if c.now < l.orderAt {
 		return
 	}
+	l.cover.watch(c)
 	followers := c.Node.Roster.InTouch()
 	if !slices.ContainsFunc(followers, c.isMember) {
 		followers = nil // A replica that waits to be added takes no order, and may wait for ever.
@@ -51,7 +56,10 @@ func (c *Cleaner) lead() {
 		}
 		l.worker, l.heardAt = followers[(slices.Index(followers, l.worker)+1)%len(followers)], c.now
 	}
-	c.tell(l.worker, &wire.CleanOrder{Present: c.Present(), Applied: l.applied, Room: c.roomForPacks(), Reserve: c.reserveForPacks()})
+	c.tell(l.worker, &wire.CleanOrder{
+		Present: c.Present(), Applied: l.applied, Room: c.roomForPacks(), Reserve: c.reserveForPacks(),
+		Horizon: l.cover.horizon(c), KeptMillis: l.cover.age,
+	})
 	l.orderAt, l.applied = c.now+c.config.period(), c.State.LogID.End
 }
 
@@ -124,7 +132,10 @@ func (c *Cleaner) Propose(now time.Duration, planner *state.Planner, propose fun
 	if topic, _, isPartition := wire.StreamPartition(pack.Stream); isPartition {
 		pack.Owner = planner.Topics().OwnerOf(topic)
 	}
-	propose(&pack)
+	pack.IsTallied = true
+	if propose(&pack); pack.Stream != "" && pack.Rebase != nil {
+		l.cover.noteProposed(c, &pack)
+	}
 	lane.noteProposed(&pack, c.Node.Log().Last().End)
 	rest := c.RestAfter(len(pack.Data))
 	l.restUntil = min(max(l.restUntil, now-rest), now) + rest
@@ -147,5 +158,6 @@ func (c *Cleaner) admits(pack *wire.Pack, planner *state.Planner) bool {
 		return !c.config.HasArchive && c.State.ArchiveID == 0 || c.State.Archived > cut && c.Disk.ClearToDelete(cut)
 	}
 	topic, _, _ := wire.StreamPartition(pack.Stream)
-	return !pack.Rebase.Terms.Compacts || pack.Rebase.Terms == planner.Topics().Policy(topic).Compaction
+	policy := planner.Topics().Policy(topic)
+	return (!pack.Rebase.Terms.Compacts || pack.Rebase.Terms == policy.Compaction) && c.leading.cover.admits(c, pack, policy)
 }

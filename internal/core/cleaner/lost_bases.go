@@ -58,7 +58,7 @@ func (m *compaction) replaceIfLost(c *Cleaner, stream string, base packs.Base) {
 		switch m.probing = false; {
 		case err != nil || m.check != check || m.pass != nil || c.State.Base(stream).Began != base.Began:
 			m.check.resumeAt = c.now + c.config.period()
-		case isWholeLost: // What is left of the base may be the last copy of some entries.
+		case isWholeLost || isLost && isCarried(base, c.State.Cleaning.Expired.Start()): // What is left of the base may be the last copy of some entries.
 			job := m.begin(c, stream, topicconfig.Policy{})
 			job.lostPacks, job.relisting = c.State.GivenUp, packs.NewRelisting(base, c.State.GivenUp, job.view.Moved)
 		case isLost:

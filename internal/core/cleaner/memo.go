@@ -120,7 +120,7 @@ func (m *memo) scout(view *packs.View, after, by wire.Index, bytes int) {
 			Visit: func(pack index.Pointer) bool {
 				pack.Count = 0 // See packs.ReadDirectory.
 				directories = append(directories, pack)
-				return len(directories) < 2*stepPacks && pack.End.Index < by
+				return len(directories) < stepsAhead*stepPacks && pack.End.Index < by
 			},
 		})
 		_, _ = m.Fetch(directories, index.IsBlock)

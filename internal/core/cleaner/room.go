@@ -131,7 +131,7 @@ func (k *collection) isStarved(c *Cleaner) bool {
 
 // giveUp makes way for a new sampling. The pass would go on copying what has been removed since it began.
 func (k *collection) giveUp(c *Cleaner) {
-	c.complain("a collection has run out of room on the disks, and begins again once its copy would fit: delete a topic, or add room")
+	c.complain(awaitsRoom, "a collection has run out of room on the disks, and begins again once its copy would fit: delete a topic, or add room")
 	if k.fitsReserve {
 		c.outgrewAt = c.State.Cleaning.LastRemoval
 	}

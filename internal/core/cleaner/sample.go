@@ -134,8 +134,8 @@ func (s *sampling) weighBatch(stream string, first wire.Offset, count int, bytes
 	switch fate := s.fates.of(stream); {
 	case fate.causeOf(first, first+wire.Offset(count)) != wire.Live:
 		return weight{dead: bytes}
-	case first < fate.compactedTo() && fate.start < fate.compactedTo():
-		spanned := int64(fate.compactedTo() - fate.start)
+	case fate.base != nil && max(first, fate.start) < fate.base.CleanOffset:
+		spanned := int64(fate.base.CleanOffset - fate.start)
 		live := bytes * min(int64(fate.base.Records), spanned) / spanned
 		return weight{live, bytes - live}
 	}

@@ -279,7 +279,7 @@ func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
 		f.fail(r, refused.Result)
 		return
 	}
-	if errors.Is(err, errGone) && r.passes(wire.CauseDeleted) && !r.metDeleted {
+	if errors.Is(err, errGone) && (r.passes(wire.CauseDeleted) || r.goneBefore > 0) && !r.metDeleted {
 		r.metDeleted = true
 		f.release(r)
 		return

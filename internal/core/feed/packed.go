@@ -24,7 +24,7 @@ func (p *pull) addViews(log *state.State, isNeeded bool) {
 	if p.passes(wire.CauseLost) && len(log.GivenUp) > 0 {
 		p.givenUp, isNeeded = log.GivenUp, true
 	}
-	if log.Cleaning.LastRemoval == 0 && !isNeeded {
+	if log.Cleaning.LastRemoval == 0 && !log.HasBases() && !isNeeded {
 		return
 	}
 	reaches := func(stream string) bool {
@@ -109,7 +109,7 @@ func (p *pull) walkView(source index.Source, view *packs.View, from wire.Index, 
 	note := func(gap packs.Item) {
 		if open < 0 || p.removed[open].Cause != gap.Cause {
 			open, p.removed = len(p.removed), append(p.removed, wire.Removal{Stream: view.Stream, From: max(from, gap.First), Cause: gap.Cause})
-			p.removed[open].Offsets.From = gap.FirstOffset
+			p.removed[open].Offsets.From, p.removed[open].IsOld = gap.FirstOffset, gap.Cause == wire.CauseDeleted && !p.passes(gap.Cause)
 			if isSparse := uint64(gap.End.Index-gap.First) != uint64(gap.End.Offset-gap.FirstOffset); isSparse {
 				p.removed[open].LostBy = gap.End.Index
 			}
@@ -121,7 +121,7 @@ func (p *pull) walkView(source index.Source, view *packs.View, from wire.Index, 
 			item = item.Removed(wire.CauseLost)
 		}
 		switch {
-		case item.Cause == wire.CauseDeleted && !p.passes(item.Cause):
+		case item.Cause == wire.CauseDeleted && !p.passes(item.Cause) && item.Was >= p.goneBefore:
 			obstacle = errGone
 			return false
 		case item.Cause == wire.CauseLost && !p.passes(item.Cause):

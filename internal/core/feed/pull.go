@@ -32,9 +32,11 @@ type cursor struct {
 	stripe      bool // See wire.ReadRequest.Stripe.
 	firstStripe bool
 	skips
-	origin wire.Origin
-	from   uint64
-	until  wire.Index
+	// goneBefore lets it pass what the operator's rule had deleted when it began. See goneAtOutset.
+	goneBefore wire.Position
+	origin     wire.Origin
+	from       uint64
+	until      wire.Index
 }
 
 // pull is the making of one message, or of a few that follow one another. It holds only snapshots, so any thread can run it.

@@ -82,7 +82,27 @@ func (s skips) passes(cause wire.Cause) bool {
 	return false
 }
 
-func (r *read) stopsAt(removal wire.Removal) bool { return !r.passes(removal.Cause) }
+func (r *read) stopsAt(removal wire.Removal) bool {
+	return !r.passes(removal.Cause) && !(removal.Cause == wire.CauseDeleted && removal.IsOld)
+}
+
+// goneAtOutset is the floor at which a read from the oldest began, or 0. It is needed only if one of its streams has outlived that floor, so
+// that the read begins where the others have nothing left.
+func (r *read) goneAtOutset(log *state.State) wire.Position {
+	floor := log.Cleaning.Expired.Start()
+	isCarried := func(s subscription) bool { return log.FloorOf(s.stream) < floor }
+	switch {
+	case floor == 0 || !r.skipsRemoved || !log.HasBases() || !slices.ContainsFunc(r.subscriptions, isCarried):
+		return 0
+	case r.since != 0 && r.since < log.LogID.End:
+		if before, may := log.Removals.MayHaveExpiredSince(r.since); may {
+			return before
+		}
+	case r.origin != wire.FromOldest:
+		return 0
+	}
+	return floor
+}
 
 func (r *read) isOvertakenBy(removal *wire.Removal, log *state.State) bool {
 	return r.since != 0 && !removal.IsOld && log.Removals.MayBeSince(removal, r.since)

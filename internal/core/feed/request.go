@@ -221,6 +221,7 @@ func (f *Feed) begin(r *read) {
 			return
 		}
 	}
+	r.goneBefore = r.goneAtOutset(f.state)
 	f.convoy.expectUsage(r)
 	f.release(r)
 }

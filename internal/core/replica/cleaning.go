@@ -7,6 +7,7 @@ import (
 
 	"tideline/internal/core/cleaner"
 	"tideline/internal/core/storage/store"
+	"tideline/internal/core/storage/upkeep"
 	"tideline/internal/core/wire"
 )
 
@@ -41,4 +42,18 @@ func (r *router) sealPack(hasRoom bool, reserved int) bool {
 		next.plan.Commands = append(next.plan.Commands, pack)
 		r.propose(next)
 	})
+}
+
+// spareTopics is an upkeep.Sparing.
+func (r *router) spareTopics(wanted wire.Segment, age int64) (before, ifRestored wire.Segment) {
+	needs := r.cleaner.Deletable(r.writes.planner, wanted, age)
+	return needs.Before, needs.Archived
+}
+
+func removalStatus(p *parts) wire.RemovalStatus {
+	status := p.cleaner.Status()
+	if wait := upkeep.RetentionWait(p.upkeep); wait != "" {
+		status.RetentionWait, status.OverdueBytes = wait, 0
+	}
+	return status
 }

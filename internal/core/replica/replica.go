@@ -392,7 +392,7 @@ func (r *Replica) Describe(status *wire.Status) {
 		AnchorSharesDevice: r.config.AnchorSharesDevice,
 		NoMemoryMark:       r.config.MemoryMark == nil && !r.config.Node.IsRelay(),
 	}
-	status.Releases = r.state.Releases
+	status.Releases, status.Removal = r.state.Releases, removalStatus(&r.parts)
 	status.Wait, status.Absent = r.node.Wait()
 	status.Wait.OneDevice = r.config.OneDevice && status.Wait.Cause.Resumable()
 	if uplink := r.node.Tree().Uplink(); uplink != nil {

@@ -28,11 +28,3 @@ func (ts ArchiveTerms) With(latest wire.ArchiveTerms) ArchiveTerms {
 func (ts ArchiveTerms) without(removed []wire.NodeID) ArchiveTerms {
 	return slices.DeleteFunc(slices.Clone(ts), func(terms wire.ArchiveTerms) bool { return slices.Contains(removed, terms.Node) })
 }
-
-// leastMillis is how long the archive is sure to keep an entry, and whether it gives up any.
-func (ts ArchiveTerms) leastMillis() (millis int64, expires bool) {
-	for _, terms := range ts {
-		millis = max(millis, int64(terms.Millis))
-	}
-	return millis, len(ts) > 0
-}

@@ -25,9 +25,18 @@ func (s *State) View(stream string) packs.View {
 	base := s.Base(stream)
 	return packs.View{
 		Stream: stream, Tree: s.Stream(stream), Base: base.Tree, Whole: s.Cleaning.Whole.Tree, Start: s.Start(stream),
-		Floor: s.Cleaning.Expired.Start(), Moved: s.Deleted.Start(), FormerEnd: base.FormerEnd,
+		Floor: s.FloorOf(stream), Moved: s.Deleted.Start(), FormerEnd: base.FormerEnd,
 	}
 }
+
+// FloorOf is the position before which the operator's rule has deleted a stream's entries.
+func (s *State) FloorOf(stream string) wire.Position {
+	base := s.Base(stream)
+	return base.FloorUnder(s.Cleaning.Expired.Start())
+}
+
+// HasBases reports whether any stream has one.
+func (s *State) HasBases() bool { return s.bases.Count() > 0 }
 
 // BaseAt describes the stream in a slot of those that have bases, or reports that the slot is past the last.
 func (s *State) BaseAt(slot int) (stream string, base packs.Base, found bool) {
@@ -50,6 +59,7 @@ func applyPack(s *State, pack *wire.Pack, frame wire.Frame) {
 		c.Expire(c.Expired) // The operator's rule may have passed the cut.
 		return
 	}
+	base.Succeed(s.Base(pack.Stream), frame, c.Expired, s.Archived)
 	row, created := s.bases.Create(pack.Stream)
 	charge := quota.Usage{}
 	if created {

@@ -24,10 +24,6 @@ func (l plannedLog) Implied(name string, row wire.Topic) wire.Topic { return l.p
 
 func (l plannedLog) MayDeleteOld() bool { return len(l.p.state.Consents) > 0 }
 
-func (l plannedLog) ArchiveKeeps() (millis int64, expires bool) {
-	return l.p.state.ArchiveTerms.leastMillis()
-}
-
 func (l plannedLog) AwaitDeletion(topic string) *wire.Result { return l.p.Txns().AwaitPiecesFor(topic) }
 
 func (l plannedLog) PlanDeletion(topic string) { l.p.planTopicDeletion(topic) }

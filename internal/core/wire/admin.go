@@ -73,6 +73,7 @@ type Status struct {
 	RelayDisks     RelayDisks // Of all that a replica has lately heard of, or of a relay and those below it.
 	RelayRoll      RelaySet   // The relays that the log records.
 	DiskCheck      DiskCheck
+	Removal        RemovalStatus
 	Held           Held // By a relay's own disk.
 }
 
@@ -154,6 +155,7 @@ func (s *Status) Fields(c *Codec) {
 	s.RelayRoll.Fields(c)
 	Uint(c, &s.DiskCheck)
 	s.Held.Fields(c)
+	s.Removal.Fields(c)
 	if c.More() {
 		s.Releases.Fields(c)
 	}

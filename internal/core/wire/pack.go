@@ -21,6 +21,8 @@ type Pack struct {
 	Block          []byte // The leader may add a block of the index of the pass's earlier packs.
 	Owner          string // The leader names the topic's user, whose share of the disks it takes.
 	Rebase         *Rebase
+	// IsTallied has the state count it as a copy, and note an erasure's cut. The leader sets it, and 122d1224 did neither.
+	IsTallied bool
 
 	DataAt, BlockAt int // Set by decoding: where those lie in the frame.
 }
@@ -31,6 +33,11 @@ type Rebase struct {
 	Terms               Compaction // Zero if the pass dropped nothing for being superseded.
 	// Ripened says that the pass dropped the tombstones whose time had begun, so that the others' can begin.
 	Ripened bool
+	// The rest is for a stream, and 122d1224 lacks it. See packs.Base.
+	HasCover    bool
+	Covers      Position
+	CleanIndex  Index
+	CleanOffset Offset
 }
 
 // Compaction is what a topic's settings let the cleaner drop.
@@ -45,13 +52,17 @@ type CleanOrder struct {
 	Applied Position // What a replica that keeps up has applied by now.
 	Room    int64    // About how many bytes of packs a majority can take, or 0 if only its last room is left.
 	Reserve int64    // How many a collection may write even so.
+	// The archive's rule is about to reach Horizon, unless that is 0, and keeps KeptMillis at least.
+	Horizon    Position
+	KeptMillis int64
 }
 
 // CleanReport accepts a CleanOrder.
 type CleanReport struct {
 	Seal Segment // The cleaner waits for the segments before this to be sealed.
 	// CopyFits says that its collection should fit in the reserve of full disks. Any other would only use that up.
-	CopyFits bool
+	CopyFits   bool
+	Collection CollectionStatus
 }
 
 // Size is no less than the encoding.
@@ -83,7 +94,7 @@ func (p *Pack) Fields(c *Codec) {
 		p.BlockAt = c.at - len(p.Block)
 	}
 	isLast := p.Rebase != nil
-	if c.Bool(&isLast); isLast && c.decoding {
+	if c.Flags(&isLast, &p.IsTallied); isLast && c.decoding {
 		p.Rebase = new(Rebase)
 	}
 	if isLast {
@@ -94,9 +105,13 @@ func (p *Pack) Fields(c *Codec) {
 func (r *Rebase) Fields(c *Codec) {
 	Uint(c, &r.Records)
 	Uint(c, &r.Tombstones)
-	c.Flags(&r.Terms.Compacts, &r.Ripened)
+	c.Flags(&r.Terms.Compacts, &r.Ripened, &r.HasCover)
 	Int(c, &r.Terms.LagMillis)
-	Int(c, &r.Terms.TombstoneMillis)
+	if Int(c, &r.Terms.TombstoneMillis); r.HasCover {
+		Uint(c, &r.Covers)
+		Uint(c, &r.CleanIndex)
+		Uint(c, &r.CleanOffset)
+	}
 }
 
 func (o *CleanOrder) Fields(c *Codec) {
@@ -105,9 +120,12 @@ func (o *CleanOrder) Fields(c *Codec) {
 	Uint(c, &o.Applied)
 	Int(c, &o.Room)
 	Int(c, &o.Reserve)
+	Uint(c, &o.Horizon)
+	Int(c, &o.KeptMillis)
 }
 
 func (r *CleanReport) Fields(c *Codec) {
 	Uint(c, &r.Seal)
 	c.Bool(&r.CopyFits)
+	r.Collection.Fields(c)
 }

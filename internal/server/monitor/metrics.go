@@ -19,6 +19,7 @@ func (m *Monitor) Metrics(status *wire.Status, tally session.Tally, expiry time.
 	moment.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
 		sink(out).status(status)
 		sink(out).archive(status)
+		sink(out).removal(status)
 		sink(out).room(status.Room)
 		sink(out).tally(&tally)
 		sink(out).stages()

@@ -19,7 +19,7 @@ import (
 type Cleaning struct {
 	ledger *Ledger
 	passes map[uint64]*pass
-	copies []*sealed // The collections' frames.
+	copies []*sealed // The packs' frames.
 	// collections has the first and last of those for each pass, oldest first.
 	collections []wire.Span
 	// HasRebased says that some pass has ended.
@@ -108,8 +108,7 @@ func (c *Cleaning) add(pack *wire.Pack, frame *sealed) {
 		sofar.end = items[len(items)-1].End.Offset
 	}
 	_ = packs.Batches(pack, func(copied wire.Delivery) { c.addBatch(sofar, copied) })
-	if pack.Stream == "" {
-		c.noteCopy(frame, pack.Number == 0)
+	if c.noteCopy(frame, pack.Number == 0); pack.Stream == "" {
 		c.checkLosses(items, frame)
 	}
 	if pack.Rebase == nil {
@@ -193,13 +192,16 @@ func (c *Cleaning) compact(pack *wire.Pack, sofar *pass, frame *sealed) {
 		millis, _ := strconv.ParseInt(cmp.Or(settings[setting], otherwise), 10, 64)
 		return (l.Now() - since + l.misdating() + 2*time.Millisecond).Milliseconds() >= millis
 	}
-	start, oldest, later := l.Start(pack.Stream, frame.End()), l.Oldest(), map[string]*savedEntry{}
+	start, oldest, later := l.Start(pack.Stream, frame.End()), c.OldestOf(pack.Stream), map[string]*savedEntry{}
 	for offset := range slices.Backward(p.entries[:min(int(sofar.end), len(p.entries))]) {
 		entry := &p.entries[offset]
 		newer, isKept := later[string(entry.Key)], sofar.entries[entry.Index]
 		switch {
-		case isKept && (entry.superseded || newer != nil && sofar.entries[newer.Index]):
+		case isKept && (entry.superseded || newer != nil && sofar.entries[newer.Index] && newer.Offset < pack.Rebase.CleanOffset):
 			l.fail(failure.CleanedTruly, "the frame %v keeps index %d, which is superseded", frame.LogID(), entry.Index)
+		case isKept && newer != nil && !sofar.entries[newer.Index] && newer.erasedBy == 0 && newer.Index >= oldest && newer.Offset >= start:
+			l.fail(failure.CleanedTruly, "the frame %v keeps index %d, and drops its tombstone", frame.LogID(), entry.Index)
+		case isKept && entry.Offset >= pack.Rebase.CleanOffset: // It is only carried.
 		case isKept:
 			entry.coveredAt = cmp.Or(entry.coveredAt, l.Now())
 		case entry.superseded || entry.erasedBy > 0 || entry.Offset < start || entry.Index < oldest:
@@ -287,6 +289,15 @@ func (c *Cleaning) RetainedFrom(end wire.Position) wire.Segment {
 	return c.ledger.holding(c.ledger.rules.RetainBytes+c.copiedIn(from, end), end)
 }
 
+// DueInArchive is the segment before which the archive is beyond its limit in bytes, if every copy that is left is added to that.
+func (c *Cleaning) DueInArchive() wire.Segment {
+	l, from := c.ledger, c.ledger.End()
+	for _, collection := range slices.DeleteFunc(slices.Clone(c.collections), c.hasExpired) {
+		from = min(from, collection.From)
+	}
+	return l.holding(l.rules.ArchiveBytes+c.copiedIn(from, l.End()), l.End())
+}
+
 // checkExpiry sees that the collections' copies have pushed nothing out of the log.
 func (c *Cleaning) checkExpiry(before wire.Segment, frame *sealed) {
 	l := c.ledger
@@ -296,6 +307,26 @@ func (c *Cleaning) checkExpiry(before wire.Segment, frame *sealed) {
 	}
 	if before > l.holding(kept+c.copiedIn(before.Start(), frame.Start().Segment().Start()), frame.Start()) {
 		l.fail(failure.DeletedByRule, "the frame %v counts copies toward what is kept", frame.LogID())
+	}
+}
+
+// checkPromises follows a deletion by the archive's rule. A topic that was promised more time must have all that lives beyond it, in a base.
+func (c *Cleaning) checkPromises(before wire.Segment, frame *sealed) {
+	l := c.ledger
+	for number := range TrimmedPartitions {
+		stream := wire.PartitionStream(TrimmedTopic, number)
+		p, end := l.removals.partition(stream), l.IndexAt(before.Start())
+		if !l.rules.areOutlivedBy(l.removals.settings) {
+			p.expiries = append(p.expiries, expiry{frame.End(), end})
+			continue
+		}
+		oldest := c.OldestOf(stream)
+		for _, entry := range p.entries[l.Start(stream, frame.End()):] {
+			isLive := oldest <= entry.Index && entry.Index < end && !entry.superseded && entry.erasedBy == 0
+			if isLive && (entry.Offset >= p.baseEnd || p.baseAt < before.Start()) {
+				l.fail(failure.DeletedByRule, "the frame %v deletes index %d, under the settings %v", frame.LogID(), entry.Index, l.removals.settings)
+			}
+		}
 	}
 }
 
@@ -320,10 +351,11 @@ func (c *Cleaning) GapStart(stream string, offset wire.Offset, least wire.Index)
 	return offset
 }
 
-// WasKept reports whether the log up to a position had neither trimmed nor erased an entry, and compaction has not taken it since.
+// WasKept reports whether the log up to a position had not trimmed, erased or deleted an entry, and compaction has not taken it since.
 func (c *Cleaning) WasKept(stream string, offset wire.Offset, asOf wire.Position) bool {
 	entry := &c.ledger.removals.partitions[stream].entries[offset]
-	return offset >= c.ledger.Start(stream, asOf) && (entry.erasedBy == 0 || entry.erasedBy > asOf) && !entry.superseded
+	return offset >= c.ledger.Start(stream, asOf) && (entry.erasedBy == 0 || entry.erasedBy > asOf) && !entry.superseded &&
+		entry.Index >= c.OldestAt(stream, asOf, 0)
 }
 
 // HasLossFrom reports whether any entry from an index on is trimmed or erased. What is only superseded stops no read.

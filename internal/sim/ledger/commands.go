@@ -176,6 +176,7 @@ func (l *Ledger) apply(frame *sealed) {
 				l.fail(failure.DeletedByRule, "the frame %v deletes the log before %d", frame.LogID(), command.Before)
 			}
 			l.Cleaning.checkExpiry(command.Before, frame)
+			l.Cleaning.checkPromises(command.Before, frame)
 		}
 	})
 }

@@ -26,10 +26,11 @@ type Rules struct {
 	Founders       place.Set
 	StrictRecovery bool
 	DeleteOld      bool
-	LongLog        bool          // See plan.Settings.
-	RetainBytes    int64         // The least that is kept before the newest segment. Zero keeps everything.
-	ArchiveBytes   int64         // The same, of the archive.
-	Keepers        place.Set     // These keep everything, so nothing may be deleted while one of them votes.
+	LongLog        bool      // See plan.Settings.
+	RetainBytes    int64     // The least that is kept before the newest segment. Zero keeps everything.
+	ArchiveBytes   int64     // The same, of the archive.
+	Keepers        place.Set // These keep everything, so nothing may be deleted while one of them votes.
+	ArchiveAge     time.Duration
 	LongKeepers    place.Set     // These keep twice ArchiveBytes.
 	Archive        *disk.Archive // Nil if there is none.
 	// An issued client ID may expire once it has been idle this long, or while there are more than this many.

@@ -45,6 +45,38 @@ type partition struct {
 	baseEnd    wire.Offset
 	sealed     wire.Offset // The furthest that any frame trims it, committed or not.
 	trims      []committedTrim
+	expiries   []expiry
+}
+
+// expiry is a deletion by the operator's rule that a partition had no promise against.
+type expiry struct {
+	by     wire.Position // The end of its frame.
+	oldest wire.Index
+}
+
+// areOutlivedBy reports whether some settings promise more time than the archive keeps.
+func (r *Rules) areOutlivedBy(settings map[string]string) bool {
+	millis, err := strconv.ParseInt(settings["retention.ms"], 10, 64)
+	isUnlimited := settings["cleanup.policy"] == "compact" || millis == -1 || err != nil && strings.Contains(settings["cleanup.policy"], "compact")
+	return r.Archive != nil && (isUnlimited || millis > r.ArchiveAge.Milliseconds())
+}
+
+// OldestOf is Oldest for one stream.
+func (c *Cleaning) OldestOf(stream string) wire.Index {
+	return c.OldestAt(stream, c.ledger.End(), c.ledger.Oldest())
+}
+
+// OldestAt is OldestOf in a log that ends at a position, and has that oldest index.
+func (c *Cleaning) OldestAt(stream string, end wire.Position, ofLog wire.Index) (oldest wire.Index) {
+	if !strings.HasPrefix(stream, TrimmedTopic) {
+		return ofLog
+	}
+	for _, one := range c.ledger.removals.partition(stream).expiries {
+		if one.by <= end || one.oldest <= ofLog { // A full archive's note can tell a restore of a later one.
+			oldest = max(oldest, one.oldest)
+		}
+	}
+	return oldest
 }
 
 type savedEntry struct {
@@ -254,7 +286,7 @@ func (l *Ledger) RemovedEntries(removal wire.Removal) (entries []audit.Entry, ju
 			return sort.Search(len(p.entries), func(i int) bool { return p.entries[i].Index >= index })
 		}
 		for _, entry := range p.entries[offsetAt(removal.From):offsetAt(removal.Until)] {
-			isRemoved := entry.Offset < l.Start(stream, l.End()) || entry.erasedBy > 0
+			isRemoved := entry.Offset < l.Start(stream, l.End()) || entry.erasedBy > 0 || removal.Cause == wire.CauseDeleted && entry.Index < l.Cleaning.OldestOf(stream)
 			if !entry.superseded && (!isRemoved || removal.Cause == wire.CauseSuperseded) {
 				return nil, false
 			}

@@ -37,10 +37,10 @@ func (d *drawing) retireBesideRot(random *chance.Stream) {
 	d.add(Step{Verb: Heal}, Step{Verb: ExpectResumption}, Step{Verb: ExpectConvergence})
 }
 
-// drawExpiry gives one archive in four a retention of its own.
+// drawExpiry gives one archive in four a retention of its own, and more of those with a topic that may outlive it.
 func (d *drawing) drawExpiry() {
 	random, config := chance.New(d.Seed, "expiry", 0), &d.Replica
-	if !config.HasArchive || !random.OneIn(4) {
+	if !config.HasArchive || !random.OneIn(4) && !(d.Trims && random.OneIn(2)) {
 		return
 	}
 	config.ArchiveBytes = config.RetainBytes + int64(chance.Scale(random, config.Limits.SegmentBytes, 8*config.Limits.SegmentBytes))

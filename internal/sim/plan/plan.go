@@ -232,6 +232,8 @@ const (
 	// These need a plan with trims. The first takes the topic's settings away, and ends early if the disks are full.
 	ExpectBulk     Verb = "expect N large appends to the trimmed topic"
 	ExpectDeletion Verb = "expect the trimmed topic to be deleted"
+	// ExpectRemoval is of the erasures so far, and of all that the archive now has beyond its limit. The load goes on.
+	ExpectRemoval Verb = "expect removal to keep up within TIME"
 	// These found a new cluster from copies of the devices as they are now, and read its log. The run goes on.
 	ExpectRestore Verb = "expect a restore to keep the archived log"
 	ExpectForce   Verb = "expect a forced restart to keep the log of WHO"
@@ -274,7 +276,7 @@ func Verbs() []Verb {
 		ExpectConvergence, ExpectConvergenceAt, ExpectRestore, ExpectForce, ExpectMended, ExpectSetAside, ExpectRescue,
 		ExpectAppendsOrWait, ExpectRecovery, ExpectSteadiness, ExpectNoElection, ExpectNewLeader,
 		ExpectRate, ExpectUncommitted, ExpectUnacknowledged, ExpectUnsynced, ExpectBehind, ExpectConflict, ExpectLate,
-		ExpectPrompt, ExpectSettled, ExpectDisposal, ExpectBulk, ExpectDeletion,
+		ExpectPrompt, ExpectSettled, ExpectDisposal, ExpectBulk, ExpectDeletion, ExpectRemoval,
 		Upgrade, Downgrade, Finalize, ExpectUnfinalized, ExpectFinalized,
 	}
 }

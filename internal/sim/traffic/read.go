@@ -130,7 +130,7 @@ func (r *read) finish(outcome *caller.Outcome) {
 		return
 	}
 	switch request, code := r.request, outcome.Result.Code; {
-	case code == wire.Gone && r.Ledger.Oldest() > 0:
+	case code == wire.Gone && r.mayMeetTheRule():
 	case code == wire.Gone && (r.stopped || r.stopsAtRemoved(outcome.Result.Index)):
 	case code == wire.BeyondEnd && r.record == nil && request.Origin == wire.FromOffset:
 	case code == wire.BeyondEnd && r.record == nil && request.Origin == wire.FromIndex && wire.Index(request.From) > r.known:

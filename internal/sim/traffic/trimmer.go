@@ -250,17 +250,24 @@ func (r *read) isAtRemoved(index wire.Index) bool {
 		(len(r.request.Streams) == 0 || slices.Contains(r.request.Streams, entries[0].Stream))
 }
 
+// mayMeetTheRule reports whether the operator's rule may have deleted any of the read's entries, or the index of those that were removed.
+func (r *read) mayMeetTheRule() bool {
+	isExposed := func(stream string) bool {
+		return r.Ledger.Cleaning.OldestOf(stream) > 0 || r.Ledger.Start(stream, r.Ledger.End()) > 0
+	}
+	return r.Ledger.Oldest() > 0 && (len(r.request.Streams) == 0 || slices.ContainsFunc(r.request.Streams, isExposed))
+}
+
 // hasNothingBefore reports whether all that the read's streams have before an index is removed or deleted.
 func (r *read) hasNothingBefore(index wire.Index) bool {
-	oldest := r.Ledger.Oldest()
 	for _, stream := range r.request.Streams {
-		if r.Ledger.FirstBatch([]string{stream}, oldest, 0) < index {
+		if oldest := r.Ledger.Cleaning.OldestOf(stream); r.Ledger.FirstBatch([]string{stream}, oldest, 0) < index {
 			if _, justified := r.Ledger.RemovedEntries(wire.Removal{Stream: stream, From: oldest, Until: index}); !justified {
 				return false
 			}
 		}
 	}
-	return len(r.request.Streams) > 0 || index <= r.firstBatch(oldest, 0)
+	return len(r.request.Streams) > 0 || index <= r.firstBatch(r.Ledger.Oldest(), 0)
 }
 
 // isToldOfAllBefore reports whether a read from the oldest has heard of each of its streams that had entries before its start.

@@ -1,11 +1,11 @@
-# K47: one topic stops the archive's retention
+# K47: one topic stopped the archive's retention
 
-2027-01-09. **Open.** Found by reading the manual and [the journal](../../decisions/archive/archive-retention.md).
+**Current.** Fixed: such a topic is [carried](../../decisions/removal/carrying-a-topic.md), and keeps nothing else.
 
-**How it showed.** For one such record the archive kept every segment.
+2027-01-09. Found by reading the manual and [the journal](../../decisions/archive/archive-retention.md).
 
-**Cause,** from reading. Retention deletes only a prefix of the log.
+**How it showed.** For one compacted record the archive kept every segment: 1,000 MiB against a limit of 64. With the limit set, no compacted topic could be created, so Connect and Streams could not start.
 
-**To try.** No fix has been built. Copy the live entries forward, and delete the rest.
+**Cause.** Retention deletes only a prefix of the log.
 
 **Test.** `TestOneLongerRetentionDoesNotKeepTheWholeArchive`.

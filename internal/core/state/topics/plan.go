@@ -20,8 +20,6 @@ type Log interface {
 	Implied(name string, row wire.Topic) wire.Topic
 	// MayDeleteOld reports whether any replica has consented to delete old segments.
 	MayDeleteOld() bool
-	// ArchiveKeeps is how long the archive is sure to keep an entry, and whether it gives up any.
-	ArchiveKeeps() (millis int64, expires bool)
 	// AwaitDeletion returns the answer to a deletion that must wait for another part, or nil.
 	AwaitDeletion(topic string) *wire.Result
 	// PlanDeletion tells every plan of one.

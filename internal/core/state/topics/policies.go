@@ -1,6 +1,9 @@
 package topics
 
 import (
+	"maps"
+	"slices"
+
 	"tideline/internal/core/topicconfig"
 	"tideline/internal/core/wire"
 )
@@ -8,6 +11,7 @@ import (
 // policies counts the topics whose settings need anything done, so that a log with none pays nothing for them.
 type policies struct {
 	screening, expiring, compacted int
+	changes                        uint64
 	// outliving were promised more than age. They are counted from the first time that anyone asks.
 	outliving int
 	age       int64
@@ -62,6 +66,14 @@ func (t *Table) Outliving(age int64) int {
 		}
 	}
 	return p.outliving
+}
+
+// Changes rises whenever a topic that existed is changed, and then has a promise of time. Replicas differ in it.
+func (t *Table) Changes() uint64 { return t.policies.changes }
+
+// MayOutlive reports whether a change that is planned, and not yet applied, promises a topic more than so many milliseconds.
+func (p *Plan) MayOutlive(age int64) bool {
+	return slices.ContainsFunc(slices.Sorted(maps.Keys(p.planned)), func(name string) bool { return p.Policy(name).PromisedMillis > age })
 }
 
 // Policy is a topic's, as it will be once all that is planned has been applied.
@@ -133,10 +145,6 @@ func (p *Plan) ChangeSettings(old wire.Settings, request *wire.TopicRequest) (wi
 	if (p.Limits.DeleteOld || p.log.MayDeleteOld()) && topicconfig.PolicyOf(settings).PromisedMillis > allowed {
 		return nil, new(wire.Refusal(wire.BadSetting, "with delete_old this cluster is sure to keep a record for only %d ms, so no topic "+
 			"can be compacted or have a longer retention.ms: ask the operator for an archive", p.Limits.LeastAgeMillis))
-	}
-	if kept, expires := p.log.ArchiveKeeps(); expires && topicconfig.PolicyOf(settings).PromisedMillis > max(kept, topicconfig.PolicyOf(old).PromisedMillis) {
-		return nil, new(wire.Refusal(wire.BadSetting, "this cluster's archive is sure to keep a record for only %d ms, so no topic "+
-			"can be compacted or have a longer retention.ms", kept))
 	}
 	return settings, nil
 }

@@ -72,7 +72,9 @@ func (t *Table) set(command *wire.SetTopic) {
 		row.account = t.Accounts.Open(command.Owner)
 	}
 	row.Topic, row.policy = command.Topic, policyOf(&command.Topic)
-	t.policies.count(row.policy, 1)
+	if t.policies.count(row.policy, 1); !created && row.policy.PromisedMillis > 0 {
+		t.policies.changes++
+	}
 	t.Accounts.Charge(row.account, charge(command.Name, row.Topic))
 }
 

@@ -25,6 +25,39 @@ type Base struct {
 	RipeningSince  wire.Index
 	// FormerEnd is where a base that was given up ended, until this one has come as far.
 	FormerEnd wire.Offset
+	// Compaction has judged the records up to these. A base that was carried further has the rest as they were.
+	CleanIndex  wire.Index
+	CleanOffset wire.Offset
+
+	// The stream needs nothing of the log before Covers but this base. Until the operator's rule passes that, it takes none of the stream's
+	// entries beyond Floor, where it had come to when they were first covered.
+	Covers, Floor wire.Position
+	// The base's last pack lies in endedIn. Until that is archived, a restore has a base that covers formerCover.
+	endedIn     wire.Segment
+	formerCover wire.Position
+}
+
+// FloorUnder is the position before which the stream has lost its entries, if the operator's rule has deleted the log up to one.
+func (b *Base) FloorUnder(logs wire.Position) wire.Position {
+	if b.Covers >= logs {
+		return min(b.Floor, logs)
+	}
+	return logs
+}
+
+// ArchivedCover is Covers for a restore from the segments before one.
+func (b *Base) ArchivedCover(archived wire.Segment) wire.Position {
+	if b.endedIn < archived {
+		return b.Covers
+	}
+	return min(b.formerCover, b.Covers)
+}
+
+// Succeed completes a stream's base, which a frame has ended.
+func (b *Base) Succeed(old Base, frame wire.Frame, expired, archived wire.Segment) {
+	if b.Covers > 0 {
+		b.Floor, b.endedIn, b.formerCover = old.FloorUnder(expired.Start()), frame.Start().Segment(), old.ArchivedCover(archived)
+	}
 }
 
 // Fields lists the base's fields for a codec.
@@ -46,6 +79,16 @@ func (b *Base) Fields(c *wire.Codec) {
 	if c.Since(6) {
 		wire.Uint(c, &b.FormerEnd)
 	}
+	if c.Since(7) {
+		wire.Uint(c, &b.CleanIndex)
+		wire.Uint(c, &b.CleanOffset)
+		wire.Uint(c, &b.Covers)
+		wire.Uint(c, &b.Floor)
+		wire.Uint(c, &b.endedIn)
+		wire.Uint(c, &b.formerCover)
+	} else if c.Decoding() {
+		b.CleanIndex, b.CleanOffset, b.Covers, b.Floor, b.endedIn, b.formerCover = b.Tree.End.Index, b.Tree.End.Offset, 0, 0, 0, 0
+	}
 }
 
 // Pass is a base that is being made.
@@ -56,7 +99,9 @@ type Pass struct {
 }
 
 func (p *Pass) code(c *wire.Codec) {
-	p.Base.Fields(c)
+	if p.Base.Fields(c); c.Decoding() {
+		p.CleanIndex, p.CleanOffset = 0, 0 // Only a finished base has those.
+	}
 	wire.Uint(c, &p.Worker)
 	wire.Uint(c, &p.Packs)
 }
@@ -75,7 +120,7 @@ type Cleaning struct {
 	copies []copied // Oldest first.
 }
 
-// copied is the size of the packs of some collections, and the segment of the last.
+// copied is the size of the packs of some passes, and the segment of the last.
 type copied struct {
 	last  wire.Segment
 	bytes int64
@@ -130,7 +175,10 @@ func (c *Cleaning) Add(pack *wire.Pack, frame wire.Frame) {
 	if pack.Stream == "" && (pack.Erasures > c.Erasures.Collected || hasDeletedTopic) {
 		c.Erasures.Cut = max(c.Erasures.Cut, pack.Began.Segment())
 	}
-	if pack.Stream == "" {
+	if pack.Stream == "" && pack.Number == 0 && pack.IsTallied {
+		c.Erasures.noteCut(pack.Erasures, pack.Began.Segment())
+	}
+	if pack.Stream == "" || pack.IsTallied {
 		c.countCopy(copied{frame.Start().Segment(), int64(frame.SlotBytes())}, pack.Number == 0)
 	}
 }
@@ -164,8 +212,8 @@ func (c *Cleaning) countCopy(latest copied, isNewPass bool) {
 	c.copies = slices.Delete(c.copies, nearest, nearest+1)
 }
 
-// CopiedBytes is at least what collections have added to the part of the log that has not expired. A rule that keeps so many bytes of the
-// log must not count those, or a collection would push entries out.
+// CopiedBytes is at least what the cleaner has added to the part of the log that has not expired. A rule that keeps so many bytes of the
+// log must not count those, or a copy would push entries out.
 func (c *Cleaning) CopiedBytes() (bytes int64) {
 	for _, some := range c.copies {
 		bytes += some.bytes
@@ -183,11 +231,14 @@ func (c *Cleaning) Finish(pack *wire.Pack, old Base, entries wire.Index) Base {
 	if reached := max(old.Tree.End.Offset, old.FormerEnd); pack.Stream != "" && reached > base.Tree.End.Offset {
 		base.FormerEnd = reached
 	}
+	if base.CleanIndex, base.CleanOffset = base.Tree.End.Index, base.Tree.End.Offset; rebase.HasCover {
+		base.CleanIndex, base.CleanOffset, base.Covers = rebase.CleanIndex, rebase.CleanOffset, rebase.Covers
+	}
 	if rebase.Terms.Compacts {
 		base.CompactedAt = entries
 	}
 	if rebase.Ripened || old.Tombstones == 0 {
-		base.RipeningBefore, base.RipeningSince = base.Tree.End.Offset, entries
+		base.RipeningBefore, base.RipeningSince = base.CleanOffset, entries
 	}
 	return base
 }
@@ -197,6 +248,7 @@ func (c *Cleaning) Expire(before wire.Segment) {
 	if c.Expired = max(c.Expired, before); c.Expired >= c.Whole.Began.Segment() {
 		c.Whole = Base{}
 	}
+	c.Erasures.noteExpiry(c.Expired)
 	for len(c.copies) > 0 && c.copies[0].last < c.Expired {
 		c.copies = c.copies[1:]
 	}

@@ -14,6 +14,23 @@ type Erasures struct {
 	Collected, Erased uint64 // See wire.ErasureStatus.
 	// Cut is that of the latest collection for any, or for a deleted topic. No file of an earlier segment may be used again.
 	Cut wire.Segment
+	// No byte of the first so many erasures lies from firstCut on. So the operator's rule collects them as it passes that, however often
+	// their collection has had to begin again.
+	cutOff   uint64
+	firstCut wire.Segment
+}
+
+// noteCut takes the first pack of a collection that is to carry out so many erasures.
+func (e *Erasures) noteCut(count uint64, cut wire.Segment) {
+	if count < e.cutOff || e.cutOff <= e.Collected { // One that carries out fewer copies their bytes.
+		e.cutOff, e.firstCut = count, cut
+	}
+}
+
+func (e *Erasures) noteExpiry(before wire.Segment) {
+	if before >= e.firstCut {
+		e.Collected = max(e.Collected, e.cutOff)
+	}
 }
 
 // Count is how many there have been.
@@ -70,5 +87,9 @@ func (e *Erasures) code(c *wire.Codec) {
 	wire.Uint(c, &e.Collected)
 	wire.Uint(c, &e.Erased)
 	wire.Uint(c, &e.Cut)
-	c.Require(e.Erased <= e.Collected && e.Collected <= e.Count())
+	if c.Since(7) {
+		wire.Uint(c, &e.cutOff)
+		wire.Uint(c, &e.firstCut)
+	}
+	c.Require(e.Erased <= e.Collected && max(e.Collected, e.cutOff) <= e.Count())
 }

@@ -17,7 +17,7 @@ type View struct {
 	Base   index.Tree // Its own base, which takes the place of the Tree's start.
 	Whole  index.Tree // The whole log's base.
 	Start  wire.Offset
-	// The operator's rule has deleted what was saved before Floor. What lay from there up to Moved has been collected.
+	// The operator's rule has deleted what was saved before Floor. What lay from there up to Moved has been collected, or its base covers.
 	Floor, Moved wire.Position
 	FormerEnd    wire.Offset // See Base.
 }
@@ -29,6 +29,8 @@ type Walker struct {
 	StandIns map[wire.Position]index.StandIn
 	// SkipsDeleted passes over, unread, the whole log's packs that have only deleted entries.
 	SkipsDeleted bool
+	// SkipsTrimmed makes one gap of each block of a stream's index that has only trimmed entries, unread.
+	SkipsTrimmed bool
 	// GivenUp makes a gap of each pack of the view's own base that lies there. Only the end of such a gap is known.
 	GivenUp wire.Spans
 	// Directories counts those that it has read.
@@ -48,11 +50,15 @@ func (w *Walker) Walk(v *View, wanted func(index.Place) bool, visit func(Item) b
 	}
 	t.reached = v.Base.End
 	t.wanted = func(end index.Place) bool { return end.Index > v.Base.End.Index && wanted(end) }
-	return v.Tree.Walk(index.Walk{
+	walk := index.Walk{
 		Source: w.Source, Blocks: w.Blocks, Stream: v.Stream, StandIns: w.StandIns, Wanted: t.wanted,
 		MovedBefore: v.Moved, Forward: t.forward,
 		Visit: func(p index.Pointer) bool { return t.offer(ItemOf(p)) },
-	})
+	}
+	if w.SkipsTrimmed {
+		walk.MovedBefore = ^wire.Position(0)
+	}
+	return v.Tree.Walk(walk)
 }
 
 type traversal struct {
@@ -120,6 +126,8 @@ func (t *traversal) forward(p index.Pointer, after index.Place) (block index.Poi
 	switch isFreed := p.At < t.Floor || p.End.Offset <= t.Start; {
 	case isFreed && p.LeadsToBlock():
 		return block, t.offer(gapOver(p, after)), nil
+	case p.At >= t.Moved && p.Length > 0: // See SkipsTrimmed.
+		return p, true, nil
 	case isFreed:
 		return block, t.offer(ItemOf(p).Removed(wire.CauseTrimmed)), nil
 	case p.Length == 0: // See index.Regathering.

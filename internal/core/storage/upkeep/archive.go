@@ -45,7 +45,7 @@ type archiving struct {
 }
 
 // Commands is what the leader should record about old segments now.
-func (u *Upkeep) Commands() (commands []wire.Command) {
+func (u *Upkeep) Commands(spare Sparing) (commands []wire.Command) {
 	a := &u.archiving
 	if a.term != u.Node.Term() {
 		return nil
@@ -55,7 +55,7 @@ func (u *Upkeep) Commands() (commands []wire.Command) {
 		a.recordedArchived = a.orders[0].segment + 1
 		commands = append(commands, &a.orders[0].record)
 	}
-	if before := max(u.deletable(), u.expired()); before > a.recordedDeleted {
+	if before := max(u.deletable(), u.expired(spare)); before > a.recordedDeleted {
 		a.recordedDeleted = before
 		commands = append(commands, &wire.Deleted{Before: a.recordedDeleted})
 	}

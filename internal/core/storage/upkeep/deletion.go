@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -31,6 +32,7 @@ type deletion struct {
 	requests   []wire.Consent // Not yet proposed.
 	proposed   state.Consents // The committed consents, with this leader's proposals applied.
 	complainAt time.Duration
+	wait       string // See RetentionWait.
 }
 
 func (u *Upkeep) ownConsent() wire.Consent {
@@ -78,6 +80,7 @@ func (u *Upkeep) recordConsents() (commands []wire.Command) {
 func (u *Upkeep) deletable() wire.Segment {
 	d, kept := &u.deletion, u.ownConsent().Beyond
 	if kept == 0 && len(d.proposed) == 0 {
+		d.wait = ""
 		return 0
 	}
 	var keepers []wire.NodeID
@@ -97,15 +100,17 @@ func (u *Upkeep) deletable() wire.Segment {
 	if len(keepers) == 0 && u.ownConsent().Beyond > 0 {
 		if topics := u.State.Topics.Outliving(u.Ages.LeastAge().Milliseconds()); topics > 0 {
 			if u.complaintDue(&d.complainAt) {
+				d.wait = fmt.Sprintf("%d topics to stop being compacted, or having a retention.ms that delete_old would cut short", topics)
 				u.Board.Warn(notice.DeletionRefused, "nothing is deleted: %d topics are compacted, or have a retention.ms that "+
 					"delete_old would cut short. Change their settings, or use an archive", topics)
 			}
 			return 0
 		}
-		d.complainAt = 0
+		d.complainAt, d.wait = 0, ""
 		return min(u.Ages.AgedBefore(), u.State.DeletableBefore(int64(kept), u.measured()...))
 	}
 	if u.complaintDue(&d.complainAt) {
+		d.wait = fmt.Sprintf("the voters %v to be given delete_old, like the others", keepers)
 		u.Board.Warn(notice.DeletionRefused, "nothing is deleted: some replicas have delete_old, but %v lack it, have an "+
 			"archive, or have yet to say. Give all the same settings, and remove any that is dead", keepers)
 	}

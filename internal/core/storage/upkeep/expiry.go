@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -25,6 +26,7 @@ type expiry struct {
 	requests   []wire.ArchiveTerms
 	proposed   state.ArchiveTerms
 	complainAt time.Duration
+	wait       string // What the operator's rule last complained of, unless that is over.
 
 	clearance    clearance
 	purge        purge
@@ -76,7 +78,7 @@ func (u *Upkeep) leadsExpiry() bool {
 	e := &u.expiry
 	if u.Node.Accepting() && e.term != u.Node.Term() {
 		e.term, e.requests, e.proposed, e.purge, e.purgedBefore = u.Node.Term(), nil, u.State.ArchiveTerms, purge{}, 0
-		e.failure = ""
+		e.failure, e.wait = "", ""
 		e.clearance = clearance{next: u.State.Deleted} // Each deletion had its restore point.
 		e.clearance.advance(u)
 	}
@@ -98,10 +100,23 @@ func (u *Upkeep) recordTerms() (commands []wire.Command) {
 	return commands
 }
 
+// RetentionWait is what the operator's rule waits for at a leader, if its settings keep it from deleting anything.
+func RetentionWait(u *Upkeep) string {
+	if u.Node.Role() != wire.Leader {
+		return ""
+	}
+	return cmp.Or(u.expiry.wait, u.deletion.wait)
+}
+
+// Sparing takes the segment that the archive's rule would go to, and the milliseconds that it keeps. It returns how far the topics that were
+// promised more let it go, and how far they would if the cluster were restored now.
+type Sparing func(wanted wire.Segment, age int64) (before, ifRestored wire.Segment)
+
 // expired is the segment before which every voter's terms give the archive up. The leader's own count as they are now.
-func (u *Upkeep) expired() wire.Segment {
+func (u *Upkeep) expired(spare Sparing) wire.Segment {
 	e, kept := &u.expiry, u.ownTerms()
 	if !u.leadsExpiry() || !kept.Expires() && len(e.proposed) == 0 || u.State.Archived == 0 {
+		e.wait = ""
 		return 0
 	}
 	var keepers []wire.NodeID
@@ -116,14 +131,15 @@ func (u *Upkeep) expired() wire.Segment {
 			keepers = append(keepers, member.ID)
 		}
 	}
-	if topics := u.State.Topics.Outliving(int64(kept.Millis)); len(keepers) > 0 || topics > 0 {
+	if len(keepers) > 0 {
 		if u.complaintDue(&e.complainAt) {
+			e.wait = fmt.Sprintf("the voters %v to be given archive_retain_hours or archive_retain_mb", keepers)
 			u.Board.Warn(notice.DeletionRefused, "nothing leaves the archive: the voters %v have no archive_retain_hours or archive_retain_mb, or "+
-				"have yet to say, and %d topics are compacted or have a longer retention.ms", keepers, topics)
+				"have yet to say", keepers)
 		}
 		return 0
 	}
-	e.complainAt = 0
+	e.complainAt, e.wait = 0, ""
 	before := u.State.Archived - 1 // The last one shows whose folder this is.
 	if kept.Bytes > 0 {
 		before = min(before, u.State.DeletableBefore(int64(kept.Bytes)))
@@ -131,7 +147,7 @@ func (u *Upkeep) expired() wire.Segment {
 	if kept.Millis > 0 {
 		before = min(before, u.Ages.SegmentAgo(int64(kept.Millis)))
 	}
-	if before <= u.State.Deleted {
+	if before, e.relief.coveredBefore = spare(before, int64(kept.Millis)); before <= u.State.Deleted {
 		return before // A collection has been there.
 	}
 	return max(e.clearance.allow(u, before, u.config.PurgeWait), min(before, e.relief.clearBefore))

@@ -21,6 +21,7 @@ type relief struct {
 	// No restore needs the segments before clearBefore. That was found when those before searchedAt were archived.
 	clearBefore, searchedAt wire.Segment
 	searchAgainAt           time.Duration // Wrong bytes may have hidden a state, and there may be room for a copy by then.
+	coveredBefore           wire.Segment  // Nor does any topic that outlives the rule, by the copies that are archived.
 	purgedBefore            wire.Segment
 	busy                    bool
 	retryAt                 time.Duration
@@ -39,7 +40,7 @@ func (r *relief) advance(u *Upkeep) {
 		return err == nil
 	}
 	// A collection's segments stay: the copies of their live entries may not be archived yet.
-	purge := store.Purge{History: u.State.History, ID: u.State.ArchiveID, Before: min(u.State.Cleaning.Expired, r.clearBefore)}
+	purge := store.Purge{History: u.State.History, ID: u.State.ArchiveID, Before: min(u.State.Cleaning.Expired, r.clearBefore, r.coveredBefore)}
 	search := pointSearch{history: u.State.History, id: u.State.ArchiveID, archived: u.State.Archived, settled: u.settled(), chunkBytes: u.config.ChunkBytes}
 	switch {
 	case purge.Before > r.purgedBefore:

@@ -1,4 +1,5 @@
-package main
+// Package mocks3 stands in for a distant S3, on loopback, in runs that measure the archive.
+package mocks3
 
 import (
 	"cmp"
@@ -6,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -14,41 +16,68 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"tideline/internal/server/config"
 )
 
 const bucket = "log"
 
-// store is a mock of S3 in which each request has a delay and a rate of its own. It keeps a file for each object, and sends
+// Store is a mock of S3 in which each request has a delay and a rate of its own. It keeps a file for each object, and sends
 // those without copying them, since it shares the machine with what is measured.
-type store struct {
+type Store struct {
+	*httptest.Server
+	RefusesPuts atomic.Bool
+	Gets, Sent  atomic.Int64
+
 	dir            string
 	delay          time.Duration
 	bytesPerSecond float64
+}
 
-	refusesPuts atomic.Bool
-	gets, sent  atomic.Int64
+// Start serves objects that it keeps beneath a directory.
+func Start(dir string, delay time.Duration, bytesPerSecond float64) (*Store, error) {
+	s := &Store{dir: dir, delay: delay, bytesPerSecond: bytesPerSecond}
+	if err := os.Mkdir(s.Objects(), 0o700); err != nil {
+		return nil, err
+	}
+	s.Server = httptest.NewServer(s)
+	return s, nil
+}
+
+// Objects is the directory with a file for each.
+func (s *Store) Objects() string { return filepath.Join(s.dir, "objects") }
+
+// Archive is the settings that lead to it.
+func (s *Store) Archive() config.Archive {
+	return config.Archive{S3: &config.S3{Endpoint: s.URL, Region: "here", Bucket: bucket, AccessKey: "a", SecretKey: "s"}}
 }
 
 // exchange is one request and its answer.
 type exchange struct {
 	http.ResponseWriter
-	store   *store
+	store   *Store
 	request *http.Request
 	began   time.Time
 }
 
-func (s *store) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+func (s *Store) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	e := exchange{response, s, request, time.Now()}
 	key := strings.TrimPrefix(request.URL.Path, "/"+bucket+"/")
-	path := filepath.Join(s.dir, "objects", url.PathEscape(key))
+	path := filepath.Join(s.Objects(), url.PathEscape(key))
 	e.Header().Set("ETag", `"0"`)
 	switch {
 	case key == "":
 		e.list()
 	case request.Method == http.MethodGet:
 		e.get(path)
-	case request.Method == http.MethodPut && !s.refusesPuts.Load():
+	case request.Method == http.MethodPut && !s.RefusesPuts.Load():
 		e.put(path)
+	case request.Method == http.MethodHead:
+		e.head(path)
+	case request.Method == http.MethodDelete:
+		e.await(0)
+		os.Remove(path)
+		e.WriteHeader(http.StatusNoContent)
 	default:
 		e.refuse(http.StatusServiceUnavailable, "ServiceUnavailable")
 	}
@@ -78,6 +107,10 @@ func (e exchange) put(path string) {
 	if e.request.Header.Get("If-None-Match") != "" {
 		publish = os.Link
 	}
+	if _, absent := os.Stat(path); absent != nil && e.request.Header.Get("If-Match") != "" {
+		e.refuse(http.StatusNotFound, "NoSuchKey")
+		return
+	}
 	if err = cmp.Or(err, file.Close()); err == nil {
 		err = publish(file.Name(), path)
 	}
@@ -88,8 +121,19 @@ func (e exchange) put(path string) {
 	}
 }
 
+func (e exchange) head(path string) {
+	e.await(0)
+	info, err := os.Stat(path)
+	if err != nil {
+		e.WriteHeader(http.StatusNotFound)
+		return
+	}
+	e.Header().Set("Last-Modified", info.ModTime().UTC().Format(http.TimeFormat))
+	e.Header().Set("Content-Length", fmt.Sprint(info.Size()))
+}
+
 func (e exchange) get(path string) {
-	e.store.gets.Add(1)
+	e.store.Gets.Add(1)
 	file, err := os.Open(path)
 	if err != nil {
 		e.refuse(http.StatusNotFound, "NoSuchKey")
@@ -109,7 +153,7 @@ func (e exchange) get(path string) {
 	e.Header().Set("Content-Length", fmt.Sprint(length))
 	e.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", first, last, size))
 	e.WriteHeader(http.StatusPartialContent)
-	e.store.sent.Add(length)
+	e.store.Sent.Add(length)
 	_, err = file.Seek(first, io.SeekStart)
 	for done := int64(0); done < length && err == nil; {
 		step := min(length-done, 1<<20)
@@ -129,7 +173,7 @@ func (e exchange) list() {
 	}
 	query := e.request.URL.Query()
 	after := cmp.Or(query.Get("continuation-token"), query.Get("start-after"))
-	files, _ := os.ReadDir(filepath.Join(e.store.dir, "objects"))
+	files, _ := os.ReadDir(e.store.Objects())
 	for _, file := range files {
 		if key, _ := url.PathUnescape(file.Name()); key > after && strings.HasPrefix(key, query.Get("prefix")) {
 			page.Contents = append(page.Contents, object{key})
