@@ -28,7 +28,7 @@ func TestEveryFaultIsDrawn(t *testing.T) {
 		plan.ExpectUncommitted: true, plan.ExpectUnacknowledged: true, plan.ExpectUnsynced: true, plan.ExpectBehind: true,
 		plan.ExpectConflict: true, plan.ExpectLate: true, plan.ExpectPrompt: true, plan.ExpectSettled: true,
 		plan.ExpectRestore: true, plan.ExpectForce: true, plan.ExpectMended: true, plan.ExpectSetAside: true,
-		plan.ExpectUnfinalized: true, plan.ExpectRemoval: true,
+		plan.ExpectUnfinalized: true, plan.ExpectRemoval: true, plan.ExpectBulk: true, plan.ExpectDeletion: true,
 	}
 	mistakes := []plan.Verb{plan.Double, plan.Route, plan.Retire, plan.Refound, plan.Snapshot, plan.Revert, plan.ExpectRecovery}
 	for seed := range uint64(300) {
