@@ -3,7 +3,7 @@ package cleaner
 import (
 	"cmp"
 
-	"tideline/internal/core/state"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/storage/store"
@@ -19,7 +19,7 @@ type fate struct {
 // fates is those of all streams.
 type fates struct {
 	special map[string]fate // Those with a base or an erasure.
-	starts  state.Starts
+	starts  streams.Starts
 }
 
 func newFates() *fates { return &fates{special: make(map[string]fate)} }

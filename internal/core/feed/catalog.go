@@ -89,7 +89,7 @@ func (b *catalogBuilder) step() (work int, reply wire.Message) {
 		}
 		return b.describeTopic(), nil
 	case !b.groupsDone && request.ListGroups:
-		if (rowGate{b.Feed}).lacks(b.query, b.user, b.state.Rows().UnknownGroups(b.slot)) {
+		if (rowGate{b.Feed}).lacks(b.query, b.user, b.state.UnknownGroups(b.slot)) {
 			return 0, awaitsRows
 		}
 		return b.listGroup(), nil
@@ -102,7 +102,7 @@ func (b *catalogBuilder) step() (work int, reply wire.Message) {
 	case !b.cursorsDone && request.ListCursors:
 		return b.listCursor(), nil
 	case !b.groupsDone && request.Group != "":
-		if (rowGate{b.Feed}).lacks(b.query, b.user, b.state.Rows().UnknownToGroup(request.Group)) {
+		if (rowGate{b.Feed}).lacks(b.query, b.user, b.state.UnknownToGroup(request.Group)) {
 			return 0, awaitsRows
 		}
 		work = b.describeGroup()

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"tideline/internal/core/state"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/wire"
 )
@@ -60,12 +60,12 @@ func (q *inquiry) turnPage() {
 		q.toldAt = q.now
 		r.reader.send(&wire.Seeking{ID: r.id})
 	}
-	q.Rows.List(r.reader.User, r.filter.Prefix, q.nextName, stepStreams, func(page *state.Page) {
+	q.Rows.List(r.reader.User, r.filter.Prefix, q.nextName, stepStreams, func(page *streams.Page) {
 		q.resumed = append(q.resumed, func() { q.takePage(page) })
 	})
 }
 
-func (q *inquiry) takePage(page *state.Page) {
+func (q *inquiry) takePage(page *streams.Page) {
 	if page == nil || q.read.closed {
 		q.fail(q.read, rowsUnavailable())
 		return

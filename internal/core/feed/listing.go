@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"tideline/internal/core/state"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/wire"
 )
 
@@ -17,7 +17,7 @@ const stepStreams = 256
 type listing struct {
 	prefixes []string // Those that are left, in order. None begins with another.
 	from     string   // Where the next step begins.
-	found    []state.Listed
+	found    []streams.Listed
 	isAsking bool
 	then     func(ok bool) // Is to be told when that ends.
 
@@ -50,7 +50,7 @@ func newListing(request *wire.CatalogRequest) *listing {
 
 func (l *listing) prefix() string { return strings.TrimSuffix(l.prefixes[0], wire.EndOfName) }
 
-func (l *listing) take(page *state.Page) {
+func (l *listing) take(page *streams.Page) {
 	switch l.isAsking = false; {
 	case page == nil:
 	case l.prefix() != l.prefixes[0]:
@@ -98,7 +98,7 @@ func (b *catalogBuilder) listStream() (work int, reply wire.Message) {
 	l.found, l.room = l.found[1:], l.room-1
 	var view wire.TopicView
 	if b.request.ListTopics {
-		view = b.state.Rows().TopicOf(found)
+		view = b.state.TopicOf(found)
 	} else if !found.IsVacant {
 		view = wire.TopicView{Name: found.Name, Topic: wire.Topic{Partitions: 1}, Ends: []wire.Offset{found.End}}
 		if found.Start > 0 {

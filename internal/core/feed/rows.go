@@ -3,14 +3,14 @@ package feed
 import (
 	"slices"
 
-	"tideline/internal/core/state"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/wire"
 )
 
 // Rows is where the feed gets the rows of streams that the state does not know. See coldrows.Finder.
 type Rows interface {
 	Await(user string, names []string, then func(ok bool))
-	List(user, prefix, from string, count int, then func(*state.Page))
+	List(user, prefix, from string, count int, then func(*streams.Page))
 }
 
 // rowGate holds a request back until the state knows its streams.

@@ -6,6 +6,7 @@ import (
 
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/state"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/storage/coldrows"
 	"tideline/internal/core/wire"
 )
@@ -114,7 +115,7 @@ func (v *sieve) Passes(at int) bool {
 	s, w := &v.router.writes.sidings, v.writes
 	s.unknown = s.unknown[:0]
 	obstacle := v.router.writes.planner.Cold().Sift(&w.bundle.AppendBundle, at, v.hasRoom, &s.unknown)
-	if obstacle == state.NoObstacle && !v.IsBehind(at) {
+	if obstacle == streams.NoObstacle && !v.IsBehind(at) {
 		return true
 	}
 	w.from, w.to, w.size = at, at+1, w.bundle.Senders[at].Weight
@@ -132,20 +133,20 @@ func (s *sidings) link(of origin) **siding {
 	return link
 }
 
-func (r *router) setAside(w stretch, obstacle state.Obstacle, hasRoom bool) {
+func (r *router) setAside(w stretch, obstacle streams.Obstacle, hasRoom bool) {
 	s := &r.writes.sidings
 	link := s.link(w.origin())
 	aside := *link
 	if aside == nil {
 		aside = s.open(r.now)
 		aside.origin, *link, s.all = w.origin(), aside, append(s.all, aside)
-		if obstacle == state.Crowded {
+		if obstacle == streams.Crowded {
 			aside.crowdedIn = r.state.Cold.Generation + 1
 		}
-		if obstacle == state.Unapplied {
+		if obstacle == streams.Unapplied {
 			aside.awaited = r.state.LogID.End + 1
 		}
-		s.hasReady = s.hasReady || obstacle == state.Unloaded
+		s.hasReady = s.hasReady || obstacle == streams.Unloaded
 	}
 	if aside.writes = append(aside.writes, w); hasRoom {
 		aside.wanted = append(aside.wanted, s.unknown...)

@@ -40,7 +40,7 @@ func (r *Replica) wantsToLend() bool {
 	if r.lending.helper == nil || least == 0 || w.planner == nil || !r.lags() || !r.node.Accepting() {
 		return false
 	}
-	if r.state.IsLent() || r.state.IsHalfApplied() || w.planner.IndexIsBehind() || w.placing != nil {
+	if r.state.IsLent() || r.state.IsHalfApplied() || w.planner.Blocks().IsBehind() || w.placing != nil {
 		return false
 	}
 	// Under load there is often a new commit by the time that the state is back. To catch up each time would leave the helper little.

@@ -137,7 +137,7 @@ func (r *router) holdBackHeaviest() {
 	w.window.SetOverloaded(r.now, w.queue.watch(r.now-longestFrontWait))
 	w.queue.shed(r.config.Limits.QueueBytes, func(excess stretch) {
 		if w.planner != nil {
-			state.NoteShedding(w.planner)
+			w.planner.Shelf().NoteShedding()
 		}
 		r.answer(excess, wire.Result{Code: wire.Busy, Detail: "too many writes are waiting"})
 	})

@@ -8,6 +8,7 @@ import (
 	"tideline/internal/core/state/clients"
 	"tideline/internal/core/state/producers"
 	"tideline/internal/core/state/spending"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
@@ -145,8 +146,8 @@ func (s *State) applyOrder(order *wire.Order, grew func(stream string)) {
 				}
 				s.Clients.Remember(c, row.Sequence(), row.Keep(), clients.Saved{Index: a.next, Offset: row.Offset(), Digest: row.Digest()})
 			}
-			s.addToStream(stream, keys.streams.Editable(&s.streams, i), order.Owner, row.Offset(), &addition{
-				first: a.next, count: row.Count(), maxTime: row.MaxTime(), at: at, length: row.Length(), digest: row.BatchDigest(),
+			s.Streams.Add(stream, keys.streams.Editable(&s.Streams.Young, i), order.Owner, row.Offset(), &streams.Addition{
+				First: a.next, Count: row.Count(), MaxTime: row.MaxTime(), At: at, Length: row.Length(), Digest: row.BatchDigest(),
 			})
 			grew(stream.Name)
 			a.advance(row.Count(), s.clock.SearchTime(row.MaxTime()))
@@ -214,14 +215,14 @@ func (s *State) addBatches(frame wire.Frame, grew func(stream string)) {
 	if len(s.arriving) == 0 {
 		return
 	}
-	s.prefetchBatches(s.arriving, bytesToChange)
+	s.prefetchBatches(s.arriving, streams.BytesToChange)
 	senders := s.scratch.producers.Keys[:]
 	for i := range s.arriving {
 		added := &s.arriving[i]
 		batch := added.Batch
-		s.addToStream(s.scratch.streams.Keys[i], nil, added.owner, batch.Offset(), &addition{
-			first: added.first, count: batch.Count(), maxTime: batch.MaxTime(),
-			at: frame.Address() + wire.Position(added.At), length: len(batch), digest: batch.Digest(),
+		s.Streams.Add(s.scratch.streams.Keys[i], nil, added.owner, batch.Offset(), &streams.Addition{
+			First: added.first, Count: batch.Count(), MaxTime: batch.MaxTime(),
+			At: frame.Address() + wire.Position(added.At), Length: len(batch), Digest: batch.Digest(),
 		})
 		if _, marked := batch.Producer(); marked {
 			s.Producers.Remember(senders[0], added.owner, producers.BatchOf(batch, added.digest))
@@ -231,4 +232,12 @@ func (s *State) addBatches(frame wire.Frame, grew func(stream string)) {
 	}
 	clear(s.arriving)
 	s.arriving = s.arriving[:0]
+}
+
+func (s *State) absorbBlock(block *wire.IndexBlock, at wire.Position) {
+	if block.Stream == "" {
+		s.Whole.Absorb(block.Data, at)
+	} else {
+		s.Streams.Absorb(block, at, s.applying.frame.Term() == s.plannedIn)
+	}
 }

@@ -103,7 +103,7 @@ func (p *Planner) saveUsual(rows wire.Rows, keys *rowKeys, at int, plan *Plan) (
 		if c == nil {
 			c = p.state.Clients.Rows.FindKey(client)
 		}
-		if c == nil || c.Value.Retired || p.clients.IsRetiring(client.Name) || p.isMovingClient(client.Name) {
+		if c == nil || c.Value.Retired || p.clients.IsRetiring(client.Name) || p.shelf.IsMovingClient(client.Name) {
 			return false
 		}
 		if sequence = p.clients.Sequences.BySlot.At(c.Slot); row.Sequence() != max(*sequence, c.Value.Last)+1 {
@@ -138,7 +138,7 @@ func (p *Planner) saveUsual(rows wire.Rows, keys *rowKeys, at int, plan *Plan) (
 	for i := range found {
 		*found[i].planned = wire.Lift(p.floor, max(*found[i].planned, found[i].head.Offset))
 		p.placeRow(rows.At(i), found[i].planned, plan)
-		p.noteBatch(streams[i].Name, found[i].head)
+		p.blocks.NoteBatch(streams[i].Name, found[i].head)
 	}
 	p.befriend(rows, keys, at, sequence)
 	return true

@@ -103,7 +103,7 @@ func TestABundleIsDecidedAndAppliedAsItsWritesWouldBeOneByOne(t *testing.T) {
 		second := mixedWriter{rand.New(rand.NewPCG(seed, 1)), sent, single.planner.nextOffset}
 		rows := 0
 		for round := range 60 {
-			bundled.commands = bundled.planner.IndexBlocks(1 << 20)
+			bundled.commands = bundled.planner.blocks.Due(1 << 20)
 			var writes []wire.Write
 			var want []wire.Result
 			for range 40 {

@@ -16,7 +16,7 @@ func manyStreamLimits() PlanLimits {
 
 // round plans index blocks as a replica does, and then one append to these streams. It returns how many blocks there were.
 func (l *leader) round(streams ...int) (blocks int) {
-	l.commands = l.planner.IndexBlocks(1 << 10)
+	l.commands = l.planner.blocks.Due(1 << 10)
 	blocks = len(l.commands)
 	request := new(wire.AppendRequest)
 	for _, stream := range streams {
@@ -57,8 +57,8 @@ func TestLargeAppendsCannotOutrunTheIndex(t *testing.T) {
 			chosen = append(chosen, round*streamsPerRound+i%streamsPerRound)
 		}
 		l.round(chosen...)
-		if l.state.surplusPointers > 3*l.planner.limits.LoosePointers {
-			t.Fatalf("after round %d there are %d surplus pointers", round, l.state.surplusPointers)
+		if l.state.Streams.SurplusPointers > 3*l.planner.limits.LoosePointers {
+			t.Fatalf("after round %d there are %d surplus pointers", round, l.state.Streams.SurplusPointers)
 		}
 	}
 }

@@ -19,14 +19,14 @@ func TestALeapOfTheWallClockExpiresNobody(t *testing.T) {
 	apply(year, new(wire.OpenClient))
 	for _, date := range []int64{2 * year, 0, year} {
 		apply(date)
-		if len(planner.Expiries(1000)) > 0 {
+		if len(planner.shelf.Expiries(1000)) > 0 {
 			t.Fatalf("the client expired when the clock leapt to %d", date)
 		}
 	}
 	for date := int64(year); date <= year+minute; date += logclock.LongestTick {
 		apply(date)
 	}
-	if len(planner.Expiries(1000)) != 1 {
+	if len(planner.shelf.Expiries(1000)) != 1 {
 		t.Error("the client has not expired after an idle minute")
 	}
 }
@@ -66,11 +66,11 @@ func TestSheddingPutsOffIdleExpiryButKeepsTheBound(t *testing.T) {
 			date += logclock.LongestTick
 			apply()
 		}
-		return len(planner.Expiries(1000))
+		return len(planner.shelf.Expiries(1000))
 	}
 	apply(new(wire.OpenClient), new(wire.OpenClient))
 	for range 3 {
-		NoteShedding(planner)
+		planner.shelf.NoteShedding()
 		if got := expiriesAfter(idle); got != 0 {
 			t.Fatalf("%d IDs expired within an idle time of shedding", got)
 		}
@@ -89,9 +89,9 @@ func TestAProducerDoesNotIdleOutWhileWritesAreShed(t *testing.T) {
 	for l.date < 2*testIdle {
 		l.date += logclock.LongestTick
 		l.commit()
-		NoteShedding(l.planner)
+		l.planner.shelf.NoteShedding()
 	}
-	l.commands = l.planner.Expiries(64 << 10)
+	l.commands = l.planner.shelf.Expiries(64 << 10)
 	l.expect(wire.OK, batchOf(0, 2, "new", 100))
 }
 

@@ -5,7 +5,9 @@ import (
 	"iter"
 	"slices"
 
+	"tideline/internal/core/state/blocks"
 	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
@@ -27,22 +29,6 @@ type plannedRows struct {
 	sweptSlot  int
 }
 
-// Obstacle is why a write cannot be decided yet. Of several, the highest counts.
-type Obstacle uint8
-
-// The obstacles.
-const (
-	NoObstacle Obstacle = iota
-	// Unapplied ends once more of the log has been applied.
-	Unapplied
-	// Unloaded ends once Loads has been called often enough.
-	Unloaded
-	// Unfetched ends once the files have been searched.
-	Unfetched
-	// Crowded ends with the generation: memory is full, and the rows in it cannot be written out.
-	Crowded
-)
-
 const (
 	// mostRuns stops the turning while merges are far behind, since each search looks at every run.
 	mostRuns = 48
@@ -53,21 +39,21 @@ const (
 )
 
 func (c ColdPlan) isCrowded() bool {
-	return c.limits.GenerationBytes > 0 && c.state.Rows().YoungBytes() > max(c.limits.GenerationBytes*5/4, leastCrowdedBytes)
+	return c.limits.GenerationBytes > 0 && c.state.Streams.YoungBytes() > max(c.limits.GenerationBytes*5/4, leastCrowdedBytes)
 }
 
 // MustSift is false until the first rows are on their way out of memory.
 func (c ColdPlan) MustSift() bool {
 	cold := &c.state.Cold
-	return cold.Generation > 0 || cold.shelved.count() > 0 || len(c.moving) > 0
+	return cold.Generation > 0 || cold.Shelved.Count() > 0 || c.shelf.MovesAny()
 }
 
 // Sift says why a write cannot be decided yet, and adds its unknown names to a list. Without room nothing will be saved, so rows
 // need only be known.
-func (c ColdPlan) Sift(bundle *wire.AppendBundle, at int, hasRoom bool, unknown *[]string) (worst Obstacle) {
+func (c ColdPlan) Sift(bundle *wire.AppendBundle, at int, hasRoom bool, unknown *[]string) (worst streams.Obstacle) {
 	check := func(name string) {
 		obstacle := c.obstacleTo(name, hasRoom)
-		if worst = max(worst, obstacle); obstacle == Unfetched {
+		if worst = max(worst, obstacle); obstacle == streams.Unfetched {
 			*unknown = append(*unknown, name)
 		}
 	}
@@ -79,34 +65,34 @@ func (c ColdPlan) Sift(bundle *wire.AppendBundle, at int, hasRoom bool, unknown 
 			c.withTopic(name, check)
 		}
 		if rows, _ := bundle.Between(at, at+1); c.producers.HighestShelved > 0 && rows.At(0).HasProducer() {
-			worst = max(worst, c.obstacleToProducer(bundle.Write(at).(*wire.AppendRequest), hasRoom, unknown))
+			worst = max(worst, c.shelf.ObstacleToProducer(bundle.Write(at).(*wire.AppendRequest), hasRoom, unknown))
 		}
 	case *wire.GroupRequest:
 		if staging := whole.Txn; staging != nil {
-			worst = c.obstacleToTxn(staging.Name, staging.TxnOwner, hasRoom, unknown)
+			worst = c.shelf.ObstacleToTxn(staging.Name, staging.TxnOwner, hasRoom, unknown)
 		}
 		for i := 0; i < len(whole.CommittedOffsets) && !c.state.KnowsStarts(); i++ { // For raisedPastDeletions.
-			if offset := &whole.CommittedOffsets[i]; offset.Partition == 0 && offset.Offset >= 0 && c.obstacleTo(offset.Topic, false) == Unfetched {
-				worst, *unknown = max(worst, Unfetched), append(*unknown, offset.Topic)
+			if offset := &whole.CommittedOffsets[i]; offset.Partition == 0 && offset.Offset >= 0 && c.obstacleTo(offset.Topic, false) == streams.Unfetched {
+				worst, *unknown = max(worst, streams.Unfetched), append(*unknown, offset.Topic)
 			}
 		}
-		return max(worst, c.obstacleToGroup(&whole.ChangeGroup, hasRoom, unknown))
+		return max(worst, c.shelf.ObstacleToGroup(&whole.ChangeGroup, hasRoom, unknown))
 	case *wire.TxnRequest:
 		c.eachName(whole, check)
-		return max(worst, c.obstacleToTxn(whole.Name, whole.Owner, hasRoom, unknown))
+		return max(worst, c.shelf.ObstacleToTxn(whole.Name, whole.Owner, hasRoom, unknown))
 	case *wire.ClientRequest:
 		client = whole.Client
 	case *wire.AppendRequest:
 		client = whole.Client
 		c.eachName(whole, check)
-		worst = max(worst, c.obstacleToProducer(whole, hasRoom, unknown))
+		worst = max(worst, c.shelf.ObstacleToProducer(whole, hasRoom, unknown))
 		if whole.Rider != nil && whole.Rider.Txn != nil {
-			worst = max(worst, c.obstacleToTxn(whole.Rider.Txn.Name, whole.Owner, hasRoom, unknown))
+			worst = max(worst, c.shelf.ObstacleToTxn(whole.Rider.Txn.Name, whole.Owner, hasRoom, unknown))
 		}
 	default:
 		c.eachName(whole, check)
 	}
-	return max(worst, c.obstacleToClient(client, hasRoom, unknown))
+	return max(worst, c.shelf.ObstacleToClient(client, hasRoom, unknown))
 }
 
 // namesOf yields the client ID and the stream of each of some writes' rows.
@@ -119,29 +105,29 @@ func namesOf(bundle *wire.AppendBundle, from, to int) iter.Seq2[string, string] 
 	}
 }
 
-func (c ColdPlan) obstacleTo(name string, hasRoom bool) Obstacle {
-	rows, k := c.state.Rows(), table.KeyOf(name)
-	if name == "" || isShelfName(name) || rows.inMemory(k) {
-		return NoObstacle
+func (c ColdPlan) obstacleTo(name string, hasRoom bool) streams.Obstacle {
+	rows, k := &c.state.Streams, table.KeyOf(name)
+	if name == "" || streams.IsShelfName(name) || rows.InMemory(k) {
+		return streams.NoObstacle
 	}
-	value, isFetched := rows.fetched.get(k)
-	isPinned := rows.isPinned(name)
-	if !isFetched && rows.Cold.Generation > 0 && (isPinned || len(rows.Cold.Runs) == 0) {
+	value, isFetched := rows.Found.Get(k)
+	isPinned := rows.IsPinned(name)
+	if !isFetched && c.state.Cold.Generation > 0 && (isPinned || len(c.state.Cold.Runs) == 0) {
 		// It has no row. A Placement must still know that once the first file has been adopted, or the topic deleted.
-		rows.fetched.add(k, nil)
+		rows.Found.Add(k, nil)
 	}
 	mustArrive := hasRoom && c.offsets.Newcomers.Get(k.Hash, name) == nil
 	switch {
 	case isPinned:
 	case mustArrive && c.isCrowded():
-		return Crowded
-	case !isFetched && len(rows.Cold.Runs) > 0:
-		return Unfetched
+		return streams.Crowded
+	case !isFetched && len(c.state.Cold.Runs) > 0:
+		return streams.Unfetched
 	case mustArrive && value != nil:
 		c.toLoad = append(c.toLoad, name)
-		return Unloaded
+		return streams.Unloaded
 	}
-	return NoObstacle
+	return streams.NoObstacle
 }
 
 // eachName visits every stream that deciding a write may look up.
@@ -202,7 +188,7 @@ func (c ColdPlan) Load(names []string) { c.toLoad = append(c.toLoad, names...) }
 
 // Loads plans the loading of up to about maxBytes of the rows that writes are waiting for. It returns nil if there are none.
 func (c ColdPlan) Loads(maxBytes int) *wire.LoadRows {
-	loaded := make([]wire.LoadedRow, 0, min(len(c.toLoad), backlogRows))
+	loaded := make([]wire.LoadedRow, 0, min(len(c.toLoad), blocks.BacklogRows))
 	done := 0
 	for ; done < len(c.toLoad) && maxBytes > 0; done++ {
 		name := c.toLoad[done]
@@ -218,13 +204,13 @@ func (c ColdPlan) Loads(maxBytes int) *wire.LoadRows {
 }
 
 // rowToLoad plans the loading of a row and returns it, or nil if that is not called for.
-func (c ColdPlan) rowToLoad(name string) encodedStream {
-	if isShelfName(name) {
-		return c.unshelving(name, func(content life) bool { return c.hasMemoryFor(content.owner) })
+func (c ColdPlan) rowToLoad(name string) streams.Encoded {
+	if streams.IsShelfName(name) {
+		return c.shelf.PlanReturn(name)
 	}
-	rows, k := c.state.Rows(), table.KeyOf(name)
-	value, _ := rows.fetched.get(k)
-	if value == nil || c.offsets.Newcomers.Get(k.Hash, name) != nil || rows.inMemory(k) {
+	rows, k := &c.state.Streams, table.KeyOf(name)
+	value, _ := rows.Found.Get(k)
+	if value == nil || c.offsets.Newcomers.Get(k.Hash, name) != nil || rows.InMemory(k) {
 		return nil
 	}
 	c.offsets.Newcomers.Put(k.Hash, name, 0)
@@ -233,14 +219,14 @@ func (c ColdPlan) rowToLoad(name string) encodedStream {
 
 // usualCell is where the next offset of a stream is planned. It is nil if an append to it could be refused, would be charged, or must be sifted.
 func (c ColdPlan) usualCell(stream table.Key) (planned *wire.Offset, head index.Head) {
-	slot, head, isYoung := c.state.streamHead(stream)
+	slot, head, isYoung := c.state.Streams.YoungHead(stream)
 	if isYoung {
 		planned = c.offsets.BySlot.At(slot)
 	} else if planned, head = c.cellBeyondYoung(stream); head.Offset == 0 {
 		return nil, head
 	}
 	if c.mayHaveEnded() {
-		if life := c.lifeOf(stream); life.hasEnded() {
+		if life := c.lifeOf(stream); life.HasEnded() {
 			return nil, head
 		}
 	}
@@ -249,11 +235,11 @@ func (c ColdPlan) usualCell(stream table.Key) (planned *wire.Offset, head index.
 
 // beginUsual charges the open order for a stream that is known to be new, and returns its cell. Otherwise it returns nil.
 func (c ColdPlan) beginUsual(stream table.Key) *wire.Offset {
-	rows, newcomers := c.state.Rows(), &c.offsets.Newcomers
-	if value, isFetched := rows.fetched.get(stream); value != nil || !isFetched && len(rows.Cold.Runs) > 0 {
+	rows, newcomers := &c.state.Streams, &c.offsets.Newcomers
+	if value, isFetched := rows.Found.Get(stream); value != nil || !isFetched && len(c.state.Cold.Runs) > 0 {
 		return nil
 	}
-	if c.topics.MayChange() || newcomers.Get(stream.Hash, stream.Name) != nil || rows.inMemory(stream) || c.isCrowded() {
+	if c.topics.MayChange() || newcomers.Get(stream.Hash, stream.Name) != nil || rows.InMemory(stream) || c.isCrowded() {
 		return nil
 	}
 	charge := quota.StreamCharge(stream.Name)
@@ -267,27 +253,27 @@ func (c ColdPlan) beginUsual(stream table.Key) *wire.Offset {
 
 // cellBeyondYoung gives a zero head unless the row is in the older generation, or is being loaded.
 func (c ColdPlan) cellBeyondYoung(stream table.Key) (planned *wire.Offset, head index.Head) {
-	var value encodedStream
-	if slot, inOlder, found := c.state.older.FindSlot(stream); found {
+	var value streams.Encoded
+	if slot, inOlder, found := c.state.Streams.Older.FindSlot(stream); found {
 		planned, value = c.offsets.ByOlderSlot.At(slot), inOlder
-		if cached := c.state.Rows().cachedInOlder(stream); cached != nil {
+		if cached := c.state.Streams.CachedInOlder(stream); cached != nil {
 			return planned, cached.Head()
 		}
 	} else if planned = c.offsets.Newcomers.Get(stream.Hash, stream.Name); planned != nil {
-		value, _ = c.state.fetched.get(stream)
+		value, _ = c.state.Streams.Found.Get(stream)
 	}
-	return planned, value.head()
+	return planned, value.Head()
 }
 
 // Turn plans the end of the older generation, or a new one, if that is due. Rows change their slots and some leave memory, so nothing
 // more may be planned until it has been applied.
 func (c ColdPlan) Turn() *wire.TurnRows {
-	cold, young, full := &c.state.Cold, c.state.Rows().YoungBytes(), c.limits.GenerationBytes
-	if full == 0 || young < full/olderLastsDivisor || cold.flushing != 0 {
+	cold, young, full := &c.state.Cold, c.state.Streams.YoungBytes(), c.limits.GenerationBytes
+	if full == 0 || young < full/olderLastsDivisor || cold.Flushing != 0 {
 		return nil
 	}
 	keepsYoung := young < full || len(cold.Runs) > mostRuns
-	if keepsYoung && c.state.older.Slots() == 0 {
+	if keepsYoung && c.state.Streams.Older.Slots() == 0 {
 		return nil
 	}
 	c.isTurning = true
@@ -300,8 +286,8 @@ func (c ColdPlan) IsTurning() bool { return c.isTurning }
 // beginGeneration is called when nothing is planned.
 func (c ColdPlan) beginGeneration() {
 	c.isTurning = false
-	if c.offsets.Follow(&c.state.streams.OnAdd, c.state.Rows().headOf); c.state.older.Slots() > 0 {
-		c.offsets.Older = &c.state.older
+	if c.offsets.Follow(&c.state.Streams.Young.OnAdd, c.state.Streams.HeadOf); c.state.Streams.Older.Slots() > 0 {
+		c.offsets.Older = &c.state.Streams.Older
 	}
 }
 
@@ -311,24 +297,24 @@ func (c ColdPlan) settle(command wire.Command) {
 		c.beginGeneration()
 	case *wire.LoadRows:
 		for _, row := range command.Rows {
-			if isShelfName(row.Name) {
-				c.endMoving(row.Name)
+			if streams.IsShelfName(row.Name) {
+				c.shelf.EndMoving(row.Name)
 				continue
 			}
-			c.notePointers(row.Name, encodedStream(row.Value).head()) // No block could be made while it was not in memory.
+			c.blocks.NotePointers(row.Name, streams.Encoded(row.Value).Head()) // No block could be made while it was not in memory.
 		}
 	case *wire.ShelveRows:
 		for _, row := range command.Rows {
-			c.endMoving(row.Name)
+			c.shelf.EndMoving(row.Name)
 		}
 	case *wire.ExpireStreams:
 		for _, name := range command.Names {
 			delete(c.expiring, name)
-			c.settleBlock(name)
+			c.blocks.Settle(name)
 		}
 	}
 }
 
 func (c ColdPlan) hasRow(stream table.Spot[index.Head, wire.Offset]) bool {
-	return stream.Exists || c.state.Rows().beyondYoung(stream.Key) != nil
+	return stream.Exists || c.state.Streams.BeyondYoung(stream.Key) != nil
 }

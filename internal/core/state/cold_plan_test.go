@@ -3,6 +3,7 @@ package state
 import (
 	"testing"
 
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/wire"
 )
 
@@ -17,13 +18,13 @@ func TestAWideAppendOutlastsTheAdoptionOfTheFirstFile(t *testing.T) {
 	var bundle wire.AppendBundle
 	bundle.Reset("")
 	bundle.Add(wide)
-	if plan := l.planner.Cold(); plan.MustSift() && plan.Sift(&bundle, 0, true, new([]string)) != NoObstacle {
+	if plan := l.planner.Cold(); plan.MustSift() && plan.Sift(&bundle, 0, true, new([]string)) != streams.NoObstacle {
 		t.Fatal("it waits, though there is no file to search")
 	}
 	placement := l.planner.BeginPlacement(wide)
 	decision, isDecided := placement.Continue(1)
 	var adoption wire.AdoptRows
-	adoption.File.Number = l.state.Cold.flushing
+	adoption.File.Number = l.state.Cold.Flushing
 	l.commands = append(l.commands, &adoption)
 	for l.commit(); !isDecided; {
 		decision, isDecided = placement.Continue(1)

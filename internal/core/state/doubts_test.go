@@ -101,7 +101,7 @@ func TestAForgottenProducerIsNeitherDoubledNorStuck(t *testing.T) {
 				l.date += logclock.LongestTick
 				l.commit()
 			}
-			l.commands = l.planner.Expiries(64 << 10)
+			l.commands = l.planner.shelf.Expiries(64 << 10)
 			for range 2 { // While the expiry is only planned, and once it is applied.
 				l.expect(wire.Unchecked, batchOf(0, 0, "old 0", 0))
 				l.expect(wire.Unchecked, batchOf(0, 1, "old 1", 1))
@@ -122,7 +122,7 @@ func TestALateCopyOfABatchThatWasRenumberedIsNotSavedBesideIt(t *testing.T) {
 		l.date += logclock.LongestTick
 		l.commit()
 	}
-	l.commands = l.planner.Expiries(64 << 10)
+	l.commands = l.planner.shelf.Expiries(64 << 10)
 	// This comes from a dead connection, and the log has forgotten that it refused it.
 	l.expect(wire.OK, persisting(batchOf(0, 0, "new", 100), wire.RetryHints{KeepsTimes: true}))
 	for range 2 {

@@ -5,6 +5,7 @@ import (
 
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
@@ -13,56 +14,38 @@ import (
 // streams, and its row leaves memory like any quiet one. But the files keep its name and its end for good: nothing smaller can tell a
 // name that was never used, where a condition on offset 0 must hold, from one that was, where it must fail.
 
-// changeLife moves the row's charge along with it.
-func (r Rows) changeLife(name string, row *stream, next life) {
-	account, refund := r.accounts.Open(row.owner), row.charge(name)
-	for i, held := range r.accounts.List[account].Used {
-		refund[i] = min(refund[i], held) // It may never have been charged. See life.owner.
-	}
-	r.accounts.Refund(account, refund)
-	r.accounts.Charge(r.accounts.Open(next.owner), next.charge(name))
-	if row.hasEnded() {
-		r.Cold.ended--
-	}
-	if row.life = next; row.hasEnded() {
-		r.Cold.ended++
-	}
-}
-
-func (r Rows) expire(command *wire.ExpireStreams) {
+func (s *State) expireStreams(command *wire.ExpireStreams) {
 	for _, name := range command.Names {
-		row := r.edit(table.KeyOf(name), "")
-		assert.That(row.hasOutlived(r.Cleaning.Expired.Start()), "a stream expires only once all of its index is deleted")
-		r.surplusPointers -= surplusPointers(&row.Tree)
+		row := s.Streams.Edit(table.KeyOf(name), "")
+		assert.That(row.HasOutlived(s.Cleaning.Expired.Start()), "a stream expires only once all of its index is deleted")
+		s.Streams.SurplusPointers -= streams.Surplus(&row.Tree)
 		row.Collapse()
-		r.Removals.NoteCollapse(name, r.Cleaning.Expired.Start())
-		next := row.life
-		next.expired = true
-		r.changeLife(name, row, next)
+		s.Removals.NoteCollapse(name, s.Cleaning.Expired.Start())
+		next := row.Life
+		next.Expired = true
+		s.Streams.ChangeLife(name, row, next)
 	}
 }
-
-func (s *stream) hasOutlived(floor wire.Position) bool { return !s.expired && s.LiesBefore(floor) }
 
 func (c ColdPlan) mayHaveEnded() bool {
-	return c.state.Cold.ended > 0 || len(c.trims)+len(c.expiring) > 0
+	return c.state.Cold.Ended > 0 || len(c.trims)+len(c.expiring) > 0
 }
 
-// lifeOf is a known stream's, but for its start, once all that is planned has been applied.
-func (c ColdPlan) lifeOf(k table.Key) life {
-	l, trim := c.state.Rows().lifeOf(k), c.trims[k.Name]
-	if l.expired = l.expired || c.expiring[k.Name]; !l.isVacant() && trim == nil {
+// LifeOf is a known stream's, but for its start, once all that is planned has been applied.
+func (c ColdPlan) lifeOf(k table.Key) streams.Life {
+	l, trim := c.state.Streams.LifeOf(k), c.trims[k.Name]
+	if l.Expired = l.Expired || c.expiring[k.Name]; !l.IsVacant() && trim == nil {
 		return l
 	}
 	at := c.offsets.Find(k.Name)
 	if at.Planned > at.Row.Offset {
-		l.deleted, l.expired = false, false
+		l.Deleted, l.Expired = false, false
 	}
 	if trim != nil {
-		l.closed, l.deleted = l.closed || trim.Closes, l.deleted || trim.Deletes && trim.Before == offsetAt(at)
+		l.Closed, l.Deleted = l.Closed || trim.Closes, l.Deleted || trim.Deletes && trim.Before == offsetAt(at)
 	}
 	if deletion := c.deletions[k.Name]; deletion != nil {
-		l.deletedAt, l.birth = deletion.Before, deletion.Birth
+		l.DeletedAt, l.Birth = deletion.Before, deletion.Birth
 	}
 	return l
 }
@@ -72,13 +55,13 @@ func (c ColdPlan) isVacant(name string) bool {
 		return false
 	}
 	l := c.lifeOf(table.KeyOf(name))
-	return l.isVacant()
+	return l.IsVacant()
 }
 
 // refuseClosed returns the refusal of an append if one of these batches is for a closed stream, and otherwise nil.
 func (c ColdPlan) refuseClosed(batches []wire.StreamBatch) *wire.Result {
 	for i := 0; i < len(batches) && c.mayHaveEnded(); i++ {
-		if name := batches[i].Stream; c.lifeOf(table.KeyOf(name)).closed {
+		if name := batches[i].Stream; c.lifeOf(table.KeyOf(name)).Closed {
 			return c.refuseEnded(name, "stream %q is closed, and ends at offset %d")
 		}
 	}
@@ -87,7 +70,7 @@ func (c ColdPlan) refuseClosed(batches []wire.StreamBatch) *wire.Result {
 
 // refuseDeleted returns the refusal of a condition on a deleted stream, and otherwise nil. Whoever set it may not know of the deletion.
 func (c ColdPlan) refuseDeleted(name string) *wire.Result {
-	if !c.mayHaveEnded() || !c.lifeOf(table.KeyOf(name)).deleted {
+	if !c.mayHaveEnded() || !c.lifeOf(table.KeyOf(name)).Deleted {
 		return nil
 	}
 	return c.refuseEnded(name, "stream %q was deleted at offset %d, and only an append with no condition on it can begin it again")
@@ -115,7 +98,7 @@ func (c ColdPlan) endStream(request *wire.TopicRequest, hasRoom bool) Decision {
 	}
 	end, was := c.nextOffset(name), c.lifeOf(table.KeyOf(name))
 	next := was
-	next.closed, next.deleted = was.closed || request.Action == wire.CloseStream, was.deleted || request.Action == wire.DeleteStream
+	next.Closed, next.Deleted = was.Closed || request.Action == wire.CloseStream, was.Deleted || request.Action == wire.DeleteStream
 	switch {
 	case end != request.Before:
 		return refuseCondition(wire.Condition{Stream: name, NextOffset: request.Before}, end)
@@ -126,18 +109,18 @@ func (c ColdPlan) endStream(request *wire.TopicRequest, hasRoom bool) Decision {
 	case !hasRoom:
 		return RefuseFull()
 	}
-	command := &wire.Trim{Stream: name, Before: c.start(name), Owner: request.Owner, Closes: next.closed, Deletes: next.deleted}
-	if next.deleted {
+	command := &wire.Trim{Stream: name, Before: c.start(name), Owner: request.Owner, Closes: next.Closed, Deletes: next.Deleted}
+	if next.Deleted {
 		command.Before = end
 	}
-	if next.deleted && !was.deleted && wire.IsTopicName(name) {
+	if next.Deleted && !was.Deleted && wire.IsTopicName(name) {
 		command.Birth = wire.Birth(wire.TicketID{Term: c.term}.Mark(fmt.Sprint(name, " ", end)) | 1)
 		c.deletions[name] = command
 		c.planTopicDeletion(name)
 		c.tickets.SupersedeTopic(name)
 	}
 	if end == c.state.EndOffset(name) { // Or its owner may be about to change.
-		c.budget.ReserveExact(quota.Reservation{Command: command, User: was.owner, Charge: next.charge(name).Minus(was.charge(name))})
+		c.budget.ReserveExact(quota.Reservation{Command: command, User: was.Owner, Charge: next.Charge(name).Minus(was.Charge(name))})
 	}
 	c.trims[name] = command
 	return Decision{Command: command}
@@ -148,23 +131,24 @@ func (c ColdPlan) endStream(request *wire.TopicRequest, hasRoom bool) Decision {
 func (c ColdPlan) ExpireStreams(names []string) (command *wire.ExpireStreams, later []string) {
 	command = new(wire.ExpireStreams)
 	for _, name := range names {
-		rows, k := c.state.Rows(), table.KeyOf(name)
-		if obstacle := c.obstacleTo(name, true); obstacle != NoObstacle || isShelfName(name) {
-			if obstacle == Unloaded || isShelfName(name) {
+		rows, k := &c.state.Streams, table.KeyOf(name)
+		if obstacle := c.obstacleTo(name, true); obstacle != streams.NoObstacle || streams.IsShelfName(name) {
+			if obstacle == streams.Unloaded || streams.IsShelfName(name) {
 				later = append(later, name)
 			}
 			continue
 		}
-		row := stream{rows.treeOf(k), rows.lifeOf(k)}
-		isInUse := c.packing[name] || c.trims[name] != nil || c.nextOffset(name) > row.End.Offset || rows.isPinned(name)
-		if isInUse || !row.hasOutlived(rows.Cleaning.Expired.Start()) {
+		row := streams.Row{Tree: rows.TreeOf(k), Life: rows.LifeOf(k)}
+		isInUse := c.blocks.IsPacking(name) || c.trims[name] != nil || c.nextOffset(name) > row.End.Offset || rows.IsPinned(name)
+		if isInUse || !row.HasOutlived(c.state.Cleaning.Expired.Start()) {
 			continue
 		}
-		c.expiring[name], c.packing[name] = true, true // A block would be of pointers that are about to go.
+		c.expiring[name] = true
+		c.blocks.HoldBack(name) // A block would be of pointers that are about to go.
 		command.Names = append(command.Names, name)
-		refund := row.charge(name)
-		row.expired = true
-		c.budget.ReserveExact(quota.Reservation{Command: command, User: row.owner, Charge: row.charge(name).Minus(refund)})
+		refund := row.Charge(name)
+		row.Expired = true
+		c.budget.ReserveExact(quota.Reservation{Command: command, User: row.Owner, Charge: row.Charge(name).Minus(refund)})
 	}
 	return command, later
 }

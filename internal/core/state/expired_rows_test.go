@@ -16,7 +16,7 @@ func expiring(t *testing.T) *leader {
 		l.date += logclock.LongestTick
 		l.commit()
 	}
-	l.commands = l.planner.Expiries(64 << 10)
+	l.commands = l.planner.shelf.Expiries(64 << 10)
 	return l
 }
 
@@ -97,7 +97,7 @@ func (l *leader) forgetting() {
 	for until := l.date + 2*testIdle; l.date < until; l.date += logclock.LongestTick {
 		l.commit()
 	}
-	l.commands = l.planner.Expiries(64 << 10)
+	l.commands = l.planner.shelf.Expiries(64 << 10)
 	l.commit()
 }
 

@@ -17,7 +17,7 @@ func (l *leader) openID(user string) string {
 // pass lets the log age, and does the expiries that fall due.
 func (l *leader) pass(milliseconds int64) {
 	for end := l.date + milliseconds; l.date < end; l.date += logclock.LongestTick {
-		l.commands = append(l.commands, l.planner.Expiries(64<<10)...)
+		l.commands = append(l.commands, l.planner.shelf.Expiries(64<<10)...)
 		l.commit()
 	}
 }
@@ -38,7 +38,7 @@ func TestExpiriesAreBoundedInBytes(t *testing.T) {
 		l.commit()
 	}
 	for round := 0; l.state.Producers.Rows.Count() > 0; round++ {
-		l.commands = l.planner.Expiries(budget)
+		l.commands = l.planner.shelf.Expiries(budget)
 		if size := len(l.commit()); size > budget+1<<10 || round > 1000 {
 			t.Fatalf("round %d of expiries has %d bytes, and %d producers are left", round, size, l.state.Producers.Rows.Count())
 		}

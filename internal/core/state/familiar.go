@@ -65,7 +65,7 @@ func (f *familiar) forgetClient(id string) { f.clients.Remove(slotindex.Of(id), 
 
 // befriend follows saveUsual, and takes the append's names if its streams are busy enough to be cached.
 func (p *Planner) befriend(rows wire.Rows, keys *rowKeys, at int, sequence *wire.Sequence) {
-	f, most := &p.familiar, familiarPerCached*p.state.streams.CacheRows
+	f, most := &p.familiar, familiarPerCached*p.state.Streams.Young.CacheRows
 	if rows.At(0).IsProduce() || p.streamsMayChange() {
 		return
 	}
@@ -175,11 +175,11 @@ func (p *Planner) saveFamiliar(group wire.Rows, from, to int, plan *Plan) (saved
 	for i := from; i < to; i++ {
 		stream, name := f.found[i], f.keys[i].Name
 		p.placeRow(group.At(i), stream.next, plan)
-		p.countBatch(name)
+		p.blocks.CountBatch(name)
 		if stream.batchesToLook--; stream.batchesToLook <= 0 || p.entries >= stream.lookAt {
 			stream.batchesToLook = int32(p.limits.IndexFanout / looksPerBlock)
 			stream.lookAt = p.entries + wire.Index(p.limits.LoosePointers/looksPerBlock)
-			p.grown = append(p.grown, name)
+			p.blocks.NoteGrown(name)
 		}
 	}
 	return true

@@ -11,8 +11,8 @@ import (
 // Within a generation no row leaves memory, and a row changes only there. So if a name is not in memory now, any files that the
 // state has named in this generation are right about it. Nothing else of what the listener says is believed.
 func (c ColdPlan) TakeFound(generation uint64, found []wire.FoundRow, maxBytes int) (bytes int) {
-	rows := c.state.Rows()
-	if generation != rows.Cold.Generation {
+	rows := &c.state.Streams
+	if generation != c.state.Cold.Generation {
 		return 0
 	}
 	if c.isCrowded() {
@@ -23,15 +23,15 @@ func (c ColdPlan) TakeFound(generation uint64, found []wire.FoundRow, maxBytes i
 		if i%table.PrefetchGroup == 0 {
 			for j, next := range found[i:min(i+table.PrefetchGroup, len(found))] {
 				keys[j] = table.KeyOf(next.Name)
-				rows.prefetchAbsent(keys[j])
-				rows.fetched.newer.Prefetch(keys[j].Hash)
+				rows.PrefetchAbsent(keys[j])
+				rows.Found.Newer.Prefetch(keys[j].Hash)
 			}
 		}
 		k := keys[i%table.PrefetchGroup]
-		if rows.inMemory(k) || rows.isPinned(k.Name) {
+		if rows.InMemory(k) || rows.IsPinned(k.Name) {
 			continue
 		}
-		rows.fetched.add(k, row.Value)
+		rows.Found.Add(k, row.Value)
 		if row.Value != nil && bytes+row.Size() <= maxBytes && c.offsets.Newcomers.Get(k.Hash, k.Name) == nil {
 			c.offsets.Newcomers.Put(k.Hash, k.Name, 0)
 			c.foundLoads, bytes = append(c.foundLoads, row.LoadedRow), bytes+row.Size()
@@ -49,10 +49,4 @@ func (c ColdPlan) FoundLoads() *wire.LoadRows {
 	clear(c.foundLoads)
 	c.foundLoads = c.foundLoads[:0]
 	return command
-}
-
-// prefetchAbsent prepares for a name that memory is likely to lack.
-func (r Rows) prefetchAbsent(k table.Key) {
-	r.streams.Prefetch(k)
-	r.older.Prefetch(k)
 }

@@ -2,23 +2,25 @@ package state
 
 import (
 	"tideline/internal/core/state/groups"
+	"tideline/internal/core/state/parts"
+	"tideline/internal/core/state/shelf"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
 
 // offsetsOf needs a shelved group's row to be known.
-func (r Rows) offsetsOf(name string, g *groups.Row) groups.OffsetSet {
+func (s *State) offsetsOf(name string, g *groups.Row) groups.OffsetSet {
 	if !g.IsShelved {
 		return g.Offsets
 	}
-	return r.Groups.LiveOffsets(g, r.lifeOf(table.KeyOf(groupShelf+name)).shelved)
+	return s.Groups.LiveOffsets(g, s.Streams.LifeOf(table.KeyOf(shelf.GroupPrefix+name)).Shelved)
 }
 
 // UnknownGroups lists the rows that must be fetched before GroupAt is asked about a slot, together with those of some later ones.
-func (r Rows) UnknownGroups(slot uint64) (names []string) {
-	for at := slot; r.Cold.shelved.groups > 0 && at < uint64(r.Groups.Slots()) && at-slot < sweepRows; at++ {
-		name, isShelved := r.Groups.NameAt(int(at))
-		if row := groupShelf + name; isShelved && !r.Knows(row) {
+func (s *State) UnknownGroups(slot uint64) (names []string) {
+	for at := slot; s.Cold.Shelved.Groups > 0 && at < uint64(s.Groups.Slots()) && at-slot < parts.SweepRows; at++ {
+		name, isShelved := s.Groups.NameAt(int(at))
+		if row := shelf.GroupPrefix + name; isShelved && !s.Knows(row) {
 			names = append(names, row)
 		} else if at == slot {
 			return nil
@@ -28,17 +30,17 @@ func (r Rows) UnknownGroups(slot uint64) (names []string) {
 }
 
 // UnknownToGroup lists the rows that must be fetched before CommittedOffsets is asked about a group.
-func (r Rows) UnknownToGroup(group string) (names []string) {
-	g, last := r.Groups.Get(group), ""
-	if g == nil || len(r.Cold.Runs) == 0 {
+func (s *State) UnknownToGroup(group string) (names []string) {
+	g, last := s.Groups.Get(group), ""
+	if g == nil || len(s.Cold.Runs) == 0 {
 		return nil
 	}
-	if row := groupShelf + group; g.IsShelved && !r.Knows(row) {
+	if row := shelf.GroupPrefix + group; g.IsShelved && !s.Knows(row) {
 		return []string{row}
 	}
-	for _, chunk := range r.offsetsOf(group, g) {
+	for _, chunk := range s.offsetsOf(group, g) {
 		for _, committedOffset := range chunk {
-			if committedOffset.Topic != last && !r.Knows(committedOffset.Topic) {
+			if committedOffset.Topic != last && !s.Knows(committedOffset.Topic) {
 				names = append(names, committedOffset.Topic)
 			}
 			last = committedOffset.Topic
@@ -56,11 +58,11 @@ func (s *State) CommittedOffsets(name string) (committedOffsets []wire.Committed
 	var topic string
 	var partitions uint32
 	var deletedAt wire.Offset
-	for _, chunk := range s.Rows().offsetsOf(name, g) {
+	for _, chunk := range s.offsetsOf(name, g) {
 		for _, committedOffset := range chunk {
 			if committedOffset.Topic != topic {
 				topic = committedOffset.Topic
-				partitions, deletedAt = s.topic(topic).Partitions, s.Rows().lifeOf(table.KeyOf(topic)).deletedAt
+				partitions, deletedAt = s.topic(topic).Partitions, s.Streams.LifeOf(table.KeyOf(topic)).DeletedAt
 			}
 			isOutlived := committedOffset.Partition == 0 && wire.Offset(committedOffset.Offset) < deletedAt
 			if committedOffset.Partition < partitions && !isOutlived {
@@ -77,7 +79,7 @@ func (s *State) GroupAt(slot uint64) (view wire.GroupView, found bool) {
 		return wire.GroupView{}, false
 	}
 	group := s.Groups.At(int(slot))
-	whole := wire.Group{Roster: group.Value.Roster, CommittedOffsets: s.Rows().offsetsOf(group.Name, &group.Value).All()}
+	whole := wire.Group{Roster: group.Value.Roster, CommittedOffsets: s.offsetsOf(group.Name, &group.Value).All()}
 	for i, offset := range whole.CommittedOffsets {
 		whole.CommittedOffsets[i] = offset.AsSent()
 	}

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"tideline/internal/core/state/parts"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
@@ -31,7 +33,7 @@ func (h *hiddenOffsets) mayRevive(p *Planner, stream string) bool {
 		return false
 	}
 	life := p.Cold().lifeOf(table.KeyOf(stream))
-	return life.deleted && life.birth == 0
+	return life.Deleted && life.Birth == 0
 }
 
 // refuseRevival puts off a write to such a stream until the pass is over, and otherwise returns nil.
@@ -56,15 +58,15 @@ func (h *hiddenOffsets) refuseGrowth(p *Planner, request *wire.TopicRequest) *wi
 // DropHiddenOffsets plans the next few groups' drops. It stops at a group that needs rows, and returns those that must be fetched.
 func (c ColdPlan) DropHiddenOffsets(maxBytes int) (commands []wire.Command, unknown []string) {
 	p, h := c.Planner, &c.hiddenOffsets
-	for end, work := min(h.slot+sweepRows, p.state.Groups.Slots()), 0; h.slot < end && maxBytes > 0 && work < wire.MaxGroupOffsets; h.slot++ {
+	for end, work := min(h.slot+parts.SweepRows, p.state.Groups.Slots()), 0; h.slot < end && maxBytes > 0 && work < wire.MaxGroupOffsets; h.slot++ {
 		name, _ := p.state.Groups.NameAt(h.slot)
 		if name == "" {
 			continue
 		}
-		if unknown = p.state.Rows().UnknownToGroup(name); unknown != nil {
+		if unknown = p.state.UnknownToGroup(name); unknown != nil {
 			break
 		}
-		offsets := p.state.Rows().offsetsOf(name, p.state.Groups.Get(name)).All()
+		offsets := p.state.offsetsOf(name, p.state.Groups.Get(name)).All()
 		change := &wire.ChangeGroup{Name: name}
 		for _, offset := range offsets {
 			if isInDeletedPartition(p, offset) {
@@ -76,7 +78,7 @@ func (c ColdPlan) DropHiddenOffsets(maxBytes int) (commands []wire.Command, unkn
 			continue
 		}
 		// A change that is in flight may be the group's deletion, which this one would undo.
-		if p.groups.MayChange(name) || c.obstacleToGroup(change, true, &unknown) != NoObstacle {
+		if p.groups.MayChange(name) || c.shelf.ObstacleToGroup(change, true, &unknown) != streams.NoObstacle {
 			break
 		}
 		commands, maxBytes = append(commands, p.groups.Propose(change).Command), maxBytes-wire.EstimateSize(change)
@@ -89,5 +91,5 @@ func isInDeletedPartition(p *Planner, offset wire.CommittedOffset) bool {
 		return false
 	}
 	row, _, _ := p.topics.Row(offset.Topic)
-	return int(offset.Partition) < len(row.Starts) || p.Cold().lifeOf(table.KeyOf(offset.Topic)).deleted
+	return int(offset.Partition) < len(row.Starts) || p.Cold().lifeOf(table.KeyOf(offset.Topic)).Deleted
 }

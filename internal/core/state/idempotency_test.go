@@ -20,7 +20,7 @@ func TestAKeyIsSavedOnceBetweenExpiries(t *testing.T) {
 		id := wire.IdempotencyID(fmt.Sprint(random.IntN(8)), "")
 		switch random.IntN(5) {
 		case 0:
-			for _, command := range l.planner.Expiries(1 << 20) {
+			for _, command := range l.planner.shelf.Expiries(1 << 20) {
 				if retire, ok := command.(*wire.RetireClient); ok {
 					saved[retire.Client], expiring[retire.Client] = false, true
 				}

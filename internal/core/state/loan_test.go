@@ -24,7 +24,7 @@ func TestWritesAreDecidedAlikeWhileTheStateIsLent(t *testing.T) {
 		var loan Loan
 		withoutState, packedAhead := 0, 0
 		for round := range 300 {
-			commands := append(lender.commands, lender.planner.IndexBlocks(1<<20)...)
+			commands := append(lender.commands, lender.planner.blocks.Due(1<<20)...)
 			header := wire.FrameHeader{Term: drawnTerm, After: lender.state.LogID, FirstIndex: lender.state.Entries(), Entries: lender.entries}
 			frame := wire.SealFrame(header, commands)
 			if got, want := deliveriesOf(t, frame), deliveriesOf(t, single.commit()); !reflect.DeepEqual(got, want) {
@@ -39,7 +39,7 @@ func TestWritesAreDecidedAlikeWhileTheStateIsLent(t *testing.T) {
 				if applied, grown := loan.End(); len(applied) != 1 || len(grown) < len(deliveriesOf(t, frame)) {
 					t.Fatalf("%d frames were applied, and %d streams grew", len(applied), len(grown))
 				}
-				packedAhead += len(lender.planner.packed)
+				packedAhead += len(lender.planner.blocks.Packed)
 				for _, command := range commands {
 					lender.planner.Settle(command)
 				}

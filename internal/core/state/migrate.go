@@ -2,6 +2,7 @@ package state
 
 import (
 	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/wire"
 )
 
@@ -20,7 +21,7 @@ func (s decoded) migrateTables(c *wire.Codec) {
 		held := s.accounts.List[id].Used[quota.StateBytes] - quota.AccountCharge(s.accounts.List[id].User)[quota.StateBytes]
 		s.accounts.Charge(quota.AccountID(id), quota.Usage{quota.StateBytes: -held, quota.StreamBytes: held})
 	}
-	s.streams.Convert(c, (*stream).fieldsV4, func(_ string, row *stream) { s.surplusPointers += surplusPointers(&row.Tree) })
+	s.Streams.Young.Convert(c, (*streams.Row).FieldsV4, func(_ string, row *streams.Row) { s.Streams.SurplusPointers += streams.Surplus(&row.Tree) })
 	s.decodeParts(c, 0, firstParts)
 	if s.version == 4 && len(c.Rest()) > 0 { // It is left out if there was no upgrade.
 		s.inherited.Fields(c)
@@ -29,8 +30,8 @@ func (s decoded) migrateTables(c *wire.Codec) {
 
 // convertTables reads the tables of version 2, which had no accounts. Only issued IDs and producers name their users.
 func (s decoded) convertTables(c *wire.Codec) {
-	s.streams.Convert(c, (*stream).fieldsV4, func(name string, row *stream) {
-		s.surplusPointers += surplusPointers(&row.Tree)
+	s.Streams.Young.Convert(c, (*streams.Row).FieldsV4, func(name string, row *streams.Row) {
+		s.Streams.SurplusPointers += streams.Surplus(&row.Tree)
 		s.accounts.Charge(quota.Anonymous, quota.StreamCharge(name))
 	})
 	s.decodeParts(c, 0, firstParts)

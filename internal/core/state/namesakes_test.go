@@ -21,7 +21,7 @@ func TestARenumberedRetryIsNotSavedTwiceThoughItsUserWasAddedAgain(t *testing.T)
 			if l.commit(); shelfBytes >= 0 {
 				l.planner.limits.GenerationBytes, l.planner.limits.ShelfBytes = 1<<20, shelfBytes
 				l.state.clock.Age += 2 * l.planner.limits.ClientIdleMillis
-				l.commands = l.planner.Expiries(1 << 20)
+				l.commands = l.planner.shelf.Expiries(1 << 20)
 				if l.commit(); l.state.Producers.Rows.Count() > 0 {
 					t.Fatal("the producer is still in memory")
 				}

@@ -3,12 +3,15 @@ package state
 import (
 	"time"
 
+	"tideline/internal/core/state/blocks"
 	"tideline/internal/core/state/clients"
 	"tideline/internal/core/state/cursors"
 	"tideline/internal/core/state/fences"
 	"tideline/internal/core/state/groups"
 	"tideline/internal/core/state/parts"
 	"tideline/internal/core/state/producers"
+	"tideline/internal/core/state/shelf"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/state/topics"
 	"tideline/internal/core/state/txns"
 	"tideline/internal/core/wire"
@@ -39,7 +42,11 @@ func (s *State) link() {
 	s.Producers.Link(shared, &s.Topics, producers.Summary{Forgotten: &s.Forgotten, Inherited: &s.inherited, End: &s.LogID.End})
 	s.Groups.Link(shared, &s.Topics)
 	s.Cursors.Link(shared, &s.cursorChanges)
-	s.Txns.Link(shared, &s.Groups, &s.txnChanges, &s.Cold.shelved.endedTxnStep)
+	s.Txns.Link(shared, &s.Groups, &s.txnChanges, &s.Cold.Shelved.EndedTxnStep)
+	s.Streams.Link(shared, &s.Topics, &s.bases, streams.Summary{Cold: &s.Cold, Rescues: &s.Rescues, Applying: &s.applying.frame})
+	s.Shelf = shelf.Shelf{
+		Shared: shared, Streams: &s.Streams, Cold: &s.Cold, Clients: &s.Clients, Producers: &s.Producers, Groups: &s.Groups, Txns: &s.Txns,
+	}
 	s.Removals.Link(&s.Cleaning)
 }
 
@@ -54,10 +61,13 @@ func (p *Planner) beginPlans() {
 	leader := parts.Leader{Term: p.term, Limits: &p.limits, Budget: &p.budget, Board: p.board}
 	p.clients = clients.NewPlan(&s.Clients, leader, log)
 	p.topics = topics.NewPlan(&s.Topics, leader, log)
-	p.producers = producers.NewPlan(&s.Producers, leader, log, s.Cold.shelved.highestProducer, s.owedBound())
+	p.producers = producers.NewPlan(&s.Producers, leader, log, s.Cold.Shelved.HighestProducer, s.owedBound())
 	p.groups = groups.NewPlan(&s.Groups, leader, &s.Coordinators)
 	p.txns = txns.NewPlan(&s.Txns, leader, &p.topics, &p.groups, log)
 	p.cursors = cursors.NewPlan(&s.Cursors, leader, log)
+	plans := shelf.Plans{Clients: p.clients, Topics: &p.topics, Producers: &p.producers, Groups: &p.groups, Txns: &p.txns}
+	p.shelf = shelf.NewPlan(&s.Shelf, leader, plans, log)
+	p.blocks = blocks.NewPlan(&s.Streams, &s.Whole, &p.limits, &p.entries)
 	p.tickets = fences.NewTickets(p.term, s.receipts, &s.Precedents, &p.topics, log)
 }
 
@@ -109,6 +119,12 @@ func (p *Planner) Topics() *topics.Plan { return &p.topics }
 
 // Cursors is the plan for them.
 func (p *Planner) Cursors() *cursors.Plan { return &p.cursors }
+
+// Shelf is the plan for idle rows.
+func (p *Planner) Shelf() *shelf.Plan { return &p.shelf }
+
+// Blocks is the plan for the index.
+func (p *Planner) Blocks() *blocks.Plan { return &p.blocks }
 
 // Txns is the plan for them.
 func (p *Planner) Txns() *txns.Plan { return &p.txns }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
@@ -16,7 +17,9 @@ func (l plannedLog) Outset() wire.Outset { return presentOutset(l.p.state) }
 
 func (l plannedLog) NextOffset(stream string) wire.Offset { return l.p.nextOffset(stream) }
 
-func (l plannedLog) IsUnused(name string) bool { return !isShelfName(name) && hasNoRow(l.p, name) }
+func (l plannedLog) IsUnused(name string) bool {
+	return !streams.IsShelfName(name) && hasNoRow(l.p, name)
+}
 
 func (l plannedLog) IsNewStream(name string) bool { return l.p.isNewStream(name) }
 
@@ -43,7 +46,7 @@ func (l plannedLog) RefuseClosed(stream string) *wire.Result {
 }
 
 func (l plannedLog) RefuseNewTxn(user string) *wire.Result {
-	return l.p.Cold().refuseUnkeepable("transactional IDs", user, l.p.Cold().shelfRoom)
+	return l.p.shelf.RefuseUnkeepable("transactional IDs", user, l.p.shelf.ShelfRoom)
 }
 
 func (l plannedLog) Applied() wire.LogID { return l.p.state.LogID }
@@ -56,10 +59,10 @@ func (l plannedLog) Append(request *wire.AppendRequest, hasRoom bool, charge quo
 	return l.p.append(request, hasRoom, charge)
 }
 
-func (l plannedLog) RequireOffShelf(id uint64, key string) { l.p.Cold().requireOffShelf(id, key) }
+func (l plannedLog) RequireOffShelf(id uint64, key string) { l.p.shelf.RequireOffShelf(id, key) }
 
 func (l plannedLog) Head(stream string) index.Head {
-	_, head, _ := l.p.state.Rows().headOf(table.KeyOf(stream))
+	_, head, _ := l.p.state.Streams.HeadOf(table.KeyOf(stream))
 	return head
 }
 
@@ -70,3 +73,9 @@ func (l plannedLog) ForgetBusyClient(id string) { l.p.familiar.forgetClient(id) 
 func (l plannedLog) Cursor(name string) wire.Cursor { return l.p.cursors.Cursor(name) }
 
 func (l plannedLog) HasUser(name string) bool { return l.p.state.Users.Find(name) != nil }
+
+func (l plannedLog) IsCrowded() bool { return l.p.Cold().isCrowded() }
+
+func (l plannedLog) DeletesStreams() bool { return len(l.p.deletions) > 0 }
+
+func (l plannedLog) Load(name string) { l.p.toLoad = append(l.p.toLoad, name) }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/state/blocks"
 	"tideline/internal/core/state/clients"
 	"tideline/internal/core/state/cursors"
 	"tideline/internal/core/state/fences"
@@ -11,6 +12,7 @@ import (
 	"tideline/internal/core/state/parts"
 	"tideline/internal/core/state/producers"
 	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/shelf"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/state/topics"
 	"tideline/internal/core/state/txns"
@@ -55,9 +57,9 @@ type Planner struct {
 
 	hiddenOffsets hiddenOffsets
 
-	chores
+	blocks blocks.Plan
 	plannedRows
-	plannedShelf
+	shelf shelf.Plan
 }
 
 // PlanLimits say what a planner refuses, and when it does its housekeeping.
@@ -78,14 +80,12 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 	p := &Planner{
 		state: state, term: term, limits: limits, board: board, floor: state.Rescues.Floor(), entries: state.Entries(),
 
-		trims:        make(map[string]*wire.Trim),
-		deletions:    make(map[string]*wire.Trim),
-		plannedRows:  plannedRows{expiring: make(map[string]bool)},
-		plannedShelf: newPlannedShelf(state),
-		doubtsDates:  state.clock.IsDoubted,
-		chores:       chores{blocks: newBlocks()},
+		trims:       make(map[string]*wire.Trim),
+		deletions:   make(map[string]*wire.Trim),
+		plannedRows: plannedRows{expiring: make(map[string]bool)},
+		doubtsDates: state.clock.IsDoubted,
 	}
-	p.budget = quota.NewBudget(&p.limits.Quotas, &state.accounts, p.Cold().awaitExpiry)
+	p.budget = quota.NewBudget(&p.limits.Quotas, &state.accounts, p.shelf.AwaitExpiry)
 	p.beginPlans()
 	p.Cold().beginGeneration()
 	return p
@@ -157,7 +157,7 @@ func (p *Planner) checkSequenceAndConditions(request *wire.AppendRequest, hasRoo
 			return c, early
 		}
 		if c.IsNew && hasRoom {
-			if refusal := p.Cold().refuseNewKey(request.Client, request.Owner); refusal != nil {
+			if refusal := p.shelf.RefuseNewKey(request.Client, request.Owner); refusal != nil {
 				return c, &Decision{Result: *refusal}
 			}
 		}
@@ -223,7 +223,7 @@ func (p *Planner) place(part wire.StreamBatch, stream table.Spot[index.Head, wir
 	next := wire.Lift(p.floor, offsetAt(stream))
 	part.Batch.Place(next, p.term.Epoch())
 	p.offsets.Set(stream, next+wire.Offset(part.Batch.Count()))
-	p.noteBatch(part.Stream, stream.Row)
+	p.blocks.NoteBatch(part.Stream, stream.Row)
 }
 
 // Settle forgets a planned command once the state has applied it.
@@ -246,7 +246,7 @@ func (p *Planner) Settle(command wire.Command) {
 			delete(p.deletions, command.Stream)
 		}
 	case *wire.IndexBlock:
-		p.settleBlock(command.Stream)
+		p.blocks.Settle(command.Stream)
 	}
 }
 

@@ -4,20 +4,18 @@ import (
 	"tideline/internal/core/base/prefetch"
 	"tideline/internal/core/state/clients"
 	"tideline/internal/core/state/producers"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
 
 // This file asks for the rows of a group of appends together. See table.Prefetcher.
 
-// How much of a page to ask for, from the start of a row. A row that changes moves the rest of its page.
-const bytesToRead, bytesToChange = 128, 512
-
 // rowKeys are the client IDs and the streams of a group of wire.Rows, in order.
 type rowKeys struct {
 	clients     table.Prefetcher[clients.Row] // A client that sends several in a row is here once.
 	clientOf    [table.PrefetchGroup]uint8
-	streams     table.Prefetcher[stream]
+	streams     table.Prefetcher[streams.Row]
 	hasProduces bool
 }
 
@@ -34,21 +32,21 @@ func (s *State) prefetchRows(keys *rowKeys, rows wire.Rows, names string, bytes 
 			keys.clients.Add(&s.Clients.Rows, client)
 		}
 		keys.clientOf[i] = uint8(keys.clients.Count - 1)
-		keys.streams.Add(&s.streams, stream)
+		keys.streams.Add(&s.Streams.Young, stream)
 		keys.hasProduces = keys.hasProduces || row.IsProduce()
 	}
 	keys.clients.AskForRows(&s.Clients.Rows)
-	keys.streams.AskForRows(&s.streams)
-	keys.clients.AskForContents(&s.Clients.Rows, bytesToRead)
-	if keys.streams.AskForContents(&s.streams, bytes); s.Cold.Generation > 0 {
-		s.prefetchOlder(&keys.streams)
+	keys.streams.AskForRows(&s.Streams.Young)
+	keys.clients.AskForContents(&s.Clients.Rows, streams.BytesToRead)
+	if keys.streams.AskForContents(&s.Streams.Young, bytes); s.Cold.Generation > 0 {
+		s.Streams.PrefetchOlder(&keys.streams, &s.scratch.older)
 	}
 	return names
 }
 
 // prefetchToApply also asks for the memory that the next result and the next pointer will take.
 func (s *State) prefetchToApply(keys *rowKeys, rows wire.Rows, names string) (rest string) {
-	rest = s.prefetchRows(keys, rows, names, bytesToChange)
+	rest = s.prefetchRows(keys, rows, names, streams.BytesToChange)
 	for _, c := range keys.clients.Rows[:keys.clients.Count] {
 		if c != nil {
 			prefetch.Spare(c.Value.Results)
@@ -68,7 +66,7 @@ func (p *Planner) prefetchToDecide(keys *rowKeys, bundle *wire.AppendBundle, fro
 	rows, names := bundle.Between(from, to)
 	group, rest := rows.Cut(table.PrefetchGroup)
 	prefetch.Bytes(rest, len(group))
-	prefetch.Text(p.state.prefetchRows(keys, group, names, bytesToRead))
+	prefetch.Text(p.state.prefetchRows(keys, group, names, streams.BytesToRead))
 	p.clients.Sequences.BySlot.Prefetch(keys.clients.Slots[:keys.clients.Count])
 	if p.offsets.BySlot.Prefetch(keys.streams.Slots[:group.Len()]); p.offsets.Older != nil {
 		p.offsets.ByOlderSlot.Prefetch(p.state.scratch.older.Slots[:p.state.scratch.older.Count])
@@ -82,53 +80,24 @@ func (p *Planner) prefetchToDecide(keys *rowKeys, bundle *wire.AppendBundle, fro
 // prefetchBatches prepares for the rows of the batches' streams and producers, and returns the streams' likely slots.
 // It leaves their keys in the scratch.
 func (s *State) prefetchBatches(batches []ownedBatch, bytes int) (slots []int) {
-	streams, senders := &s.scratch.streams, &s.scratch.producers
-	streams.Count, senders.Count = 0, 0
+	young, senders := &s.scratch.streams, &s.scratch.producers
+	young.Count, senders.Count = 0, 0
 	for i := range batches {
-		streams.Add(&s.streams, batches[i].Stream)
+		young.Add(&s.Streams.Young, batches[i].Stream)
 		if mark, marked := batches[i].Batch.Producer(); marked {
 			senders.Add(&s.Producers.Rows, producers.Key(mark.ID, batches[i].owner, batches[i].Stream))
 		}
 	}
-	streams.Finish(&s.streams, bytes)
+	young.Finish(&s.Streams.Young, bytes)
 	senders.Finish(&s.Producers.Rows, bytes)
-	return streams.Slots[:streams.Count]
-}
-
-// prefetchNames prepares for the rows of up to PrefetchGroup streams.
-func (s *State) prefetchNames(names []string) {
-	streams := &s.scratch.streams
-	streams.Count = 0
-	for _, name := range names {
-		streams.Add(&s.streams, name)
-	}
-	if streams.Finish(&s.streams, table.QuietRowBytes); s.Cold.Generation > 0 {
-		s.prefetchOlder(streams)
-	}
-}
-
-// prefetchOlder follows the last step for some streams, and prepares for those that are not young.
-func (s *State) prefetchOlder(young *table.Prefetcher[stream]) {
-	older := &s.scratch.older
-	older.Count = 0
-	for i, k := range young.Keys[:young.Count] {
-		if young.Slots[i] < 0 {
-			older.AddKey(&s.older, k)
-			s.fetched.newer.Prefetch(k.Hash)
-			s.fetched.older.Prefetch(k.Hash)
-		}
-	}
-	if s.older.Slots() > 0 {
-		older.Finish(&s.older, bytesToRead)
-	}
+	return young.Slots[:young.Count]
 }
 
 // scratch is too large to clear for each use.
 type scratch struct {
-	row       []byte
 	rows      rowKeys
-	older     table.Prefetcher[stream]
-	streams   table.Prefetcher[stream]
+	older     table.Prefetcher[streams.Row]
+	streams   table.Prefetcher[streams.Row]
 	producers table.Prefetcher[producers.Row]
 
 	producerKeys [table.PrefetchGroup]table.Key
@@ -145,7 +114,7 @@ func (p *Planner) prefetchWhole(writes []wire.Write) {
 			batches = append(batches, ownedBatch{StreamBatch: request.Batches[0], owner: request.Owner})
 		}
 	}
-	p.offsets.BySlot.Prefetch(p.state.prefetchBatches(batches, bytesToRead))
+	p.offsets.BySlot.Prefetch(p.state.prefetchBatches(batches, streams.BytesToRead))
 }
 
 // prefetchStreams prepares to plan up to PrefetchGroup batches.
@@ -154,6 +123,6 @@ func (p *Planner) prefetchStreams(batches []wire.StreamBatch) {
 	for i := range batches {
 		names[i] = batches[i].Stream
 	}
-	p.state.prefetchNames(names[:len(batches)])
+	p.state.Streams.PrefetchNames(names[:len(batches)], &p.state.scratch.streams, &p.state.scratch.older)
 	p.offsets.BySlot.Prefetch(p.state.scratch.streams.Slots[:len(batches)])
 }

@@ -76,7 +76,7 @@ func TestProducesAreDecidedAndAppliedAsRowsAsTheyWouldBeWhole(t *testing.T) {
 		for round := range 60 {
 			for _, l := range []*leader{single, bundled} {
 				l.date += logclock.LongestTick
-				l.commands = l.planner.Expiries(1 << 20)
+				l.commands = l.planner.shelf.Expiries(1 << 20)
 			}
 			var writes []wire.Write
 			var want []wire.Result

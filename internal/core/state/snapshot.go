@@ -9,6 +9,7 @@ import (
 	"tideline/internal/core/state/quota"
 	"tideline/internal/core/state/removals"
 	"tideline/internal/core/state/spending"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/state/txns"
 	"tideline/internal/core/storage/packs"
@@ -37,8 +38,8 @@ func (s *Summary) raiseFormat(format wire.Format) {
 // Snapshot is the state as it once was. Any thread may use it while the state moves on.
 type Snapshot struct {
 	Summary
-	streams  table.Frozen[stream]
-	older    table.Frozen[stream]
+	streams  table.Frozen[streams.Row]
+	older    table.Frozen[streams.Row]
 	bases    table.Frozen[packs.Base]
 	parts    [partCount]parts.Frozen
 	accounts []quota.Account
@@ -54,7 +55,7 @@ type Snapshot struct {
 func (s *State) Freeze() *Snapshot {
 	assert.That(!s.IsHalfApplied(), "a snapshot holds only whole frames")
 	return &Snapshot{
-		Summary: s.Summary, accounts: s.accounts.Freeze(), streams: s.streams.Freeze(), older: s.older.Freeze(),
+		Summary: s.Summary, accounts: s.accounts.Freeze(), streams: s.Streams.Young.Freeze(), older: s.Streams.Older.Freeze(),
 		bases: s.bases.Freeze(), parts: s.freezeParts(), lasting: s.Removals.Lasting.Freeze(),
 		authorship: s.authorship.Freeze(), withheld: s.Withheld.Freeze(),
 	}
@@ -141,9 +142,9 @@ func (s decoded) Fields(c *wire.Codec) {
 		return
 	}
 	s.accounts.Decode(c)
-	s.streams.Adopt(c, func(row *stream) { s.surplusPointers += surplusPointers(&row.Tree) })
+	s.Streams.Young.Adopt(c, func(row *streams.Row) { s.Streams.SurplusPointers += streams.Surplus(&row.Tree) })
 	s.decodeParts(c, 0, firstParts)
-	s.older.Adopt(c, func(*stream) {})
+	s.Streams.Older.Adopt(c, func(*streams.Row) {})
 	s.bases.Decode(c, func(*packs.Base) {})
 	s.decodeParts(c, firstParts, middleParts)
 	if s.inherited.Fields(c); c.Since(6) {
@@ -203,7 +204,7 @@ func (s *Summary) code(c *wire.Codec, version uint32) {
 func (s *Summary) fieldsOfVersion5(c *wire.Codec) {
 	s.Scrub.Fields(c)
 	s.Succession.code(c)
-	s.Milestones.code(c)
+	s.Milestones.Code(c)
 	s.Disks.Fields(c)
 	s.Users.Fields(c)
 	s.Coordinators.Fields(c)

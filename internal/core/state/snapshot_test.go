@@ -14,7 +14,7 @@ import (
 func BenchmarkMillionRows(b *testing.B) {
 	s := New(wire.Membership{})
 	for i := range 1_000_000 {
-		s.streams.Edit(fmt.Sprint("stream-", i)).Add(wire.Index(i), 1, 1<<40, wire.Position(i)<<10, 100, ^uint32(i))
+		s.Streams.Young.Edit(fmt.Sprint("stream-", i)).Add(wire.Index(i), 1, 1<<40, wire.Position(i)<<10, 100, ^uint32(i))
 		*s.Clients.Rows.Edit(fmt.Sprint("client-", i)) = clients.Row{Last: 1, UsedAt: 1 << 40, Results: []clients.Saved{{Index: wire.Index(i), Offset: 0, Digest: ^wire.Digest(i)}}}
 	}
 	snapshot := s.Freeze()
@@ -44,7 +44,7 @@ func TestATableHasFewObjects(t *testing.T) {
 	}
 	before, s := liveObjects(), New(wire.Membership{})
 	for i := range rows {
-		s.streams.Edit(strconv.Itoa(i)).Add(wire.Index(i), 1, 0, 0, 0, 0)
+		s.Streams.Young.Edit(strconv.Itoa(i)).Add(wire.Index(i), 1, 0, 0, 0, 0)
 	}
 	if objects := liveObjects() - before; objects > rows/4 {
 		t.Errorf("%d streams take %d objects", rows, objects)

@@ -178,7 +178,7 @@ func (r *turnRun) turn(between func()) {
 	if r.frames++; r.frames%(500_000/r.shape.perBundle/len(r.bundles)) == 0 {
 		r.state.Freeze()
 	}
-	*plan = Plan{Commands: append(plan.Commands[:0], r.planner.IndexBlocks(64<<10)...), Outcomes: plan.Outcomes[:0]}
+	*plan = Plan{Commands: append(plan.Commands[:0], r.planner.blocks.Due(64<<10)...), Outcomes: plan.Outcomes[:0]}
 	lap(0)
 	for i := range r.bundles {
 		r.planner.Bundle(&r.bundles[i], 0, true, plan)

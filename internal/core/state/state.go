@@ -23,11 +23,13 @@ import (
 	"tideline/internal/core/state/producers"
 	"tideline/internal/core/state/quota"
 	"tideline/internal/core/state/removals"
+	"tideline/internal/core/state/segments"
+	"tideline/internal/core/state/shelf"
 	"tideline/internal/core/state/spending"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/state/topics"
 	"tideline/internal/core/state/txns"
-	"tideline/internal/core/storage/hashtree"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/wire"
@@ -44,31 +46,27 @@ type Summary struct {
 	Releases   wire.Releases
 	Whole      index.Tree // The index of frames.
 
-	Issued      uint64       // Client IDs handed out so far.
-	Forgotten   uint64       // The highest ID of a Kafka producer of which anything has been forgotten.
-	Archived    wire.Segment // The archive holds the segments before this, unless they are deleted.
-	Deleted     wire.Segment // The segments before this are gone for good. Cleaning says which of their entries are not.
-	Unconfirmed uint64       // Elections won without proof that no disk was rolled back.
+	Issued      uint64 // Client IDs handed out so far.
+	Forgotten   uint64 // The highest ID of a Kafka producer of which anything has been forgotten.
+	Unconfirmed uint64 // Elections won without proof that no disk was rolled back.
 
-	ArchiveID    wire.ArchiveID // The marker of the cluster's archive, or 0 until it has adopted one.
-	Consents     Consents       // To deletion.
-	ArchiveTerms ArchiveTerms   // The same, for what is archived.
-	RelayRoll    wire.RelaySet  // The relays that may have a copy of the log.
-	Scrub        wire.Scrub     // How far the archive has been read back.
+	ArchiveID    wire.ArchiveID        // The marker of the cluster's archive, or 0 until it has adopted one.
+	Consents     segments.Consents     // To deletion.
+	ArchiveTerms segments.ArchiveTerms // The same, for what is archived.
+	RelayRoll    wire.RelaySet         // The relays that may have a copy of the log.
+	Scrub        wire.Scrub            // How far the archive has been read back.
 
+	segments.Archive
 	Succession
-	Milestones Milestones
+	Milestones segments.Milestones
 	Cleaning   packs.Cleaning
-	Cold       Cold
+	Cold       streams.Cold
 
 	Coordinators   wire.Coordinators // Of Kafka's groups.
 	ErasureNumbers wire.ErasureNumbers
 
-	GivenUp wire.Spans // The parts of the log of which no copy is left. Never changed in place.
-
-	Hashes hashtree.Forest // Of the archived segments.
-	Sizes  Sizes           // Of the latest segments.
-	Digest wire.Digest128  // Of the last frame applied, or 0 if that is not known.
+	Sizes  Sizes          // Of the latest segments.
+	Digest wire.Digest128 // Of the last frame applied, or 0 if that is not known.
 
 	format     wire.Format
 	clock      logclock.Clock
@@ -87,10 +85,8 @@ func (s *Summary) Entries() wire.Index { return s.Whole.End.Index }
 // State is everything that the log implies, as of a committed mark.
 type State struct {
 	Summary
-	streams table.Table[stream] // The young generation. See generations.go.
-	older   table.Table[stream]
-	fetched fetchedRows
-	sorted  sortedSlots
+	Streams streams.Table
+	Shelf   shelf.Shelf
 	Clients clients.Table
 	bases   table.Table[packs.Base]
 	Cursors cursors.Table
@@ -102,14 +98,13 @@ type State struct {
 	Txns      txns.Table
 	Withheld  txns.Withheld
 
-	applying        applying
-	isLent          bool
-	plannedIn       wire.Term    // That of its latest planner.
-	arriving        []ownedBatch // Empty between frames.
-	scratch         scratch
-	surplusPointers int // In all named streams. See rowPointers.
-	accounts        quota.Accounts
-	Removals        removals.History
+	applying  applying
+	isLent    bool
+	plannedIn wire.Term    // That of its latest planner.
+	arriving  []ownedBatch // Empty between frames.
+	scratch   scratch
+	accounts  quota.Accounts
+	Removals  removals.History
 
 	Spending   spending.Counts
 	authorship spending.Authorship
@@ -120,8 +115,7 @@ func New(membership wire.Membership) *State {
 	s := &State{
 		Summary:   Summary{Membership: membership},
 		accounts:  quota.NewAccounts(),
-		streams:   table.New((*stream).Fields),
-		older:     table.New((*stream).Fields),
+		Streams:   streams.New(),
 		Clients:   clients.New(),
 		bases:     table.New((*packs.Base).Fields),
 		Cursors:   cursors.New(),
@@ -137,7 +131,7 @@ func New(membership wire.Membership) *State {
 // LimitCaches sets how many rows of each table are kept decoded, unless that is 0. The simulator makes it few.
 func (s *State) LimitCaches(rows int) {
 	if rows > 0 {
-		s.streams.CacheRows, s.bases.CacheRows = rows, rows
+		s.Streams.Young.CacheRows, s.bases.CacheRows = rows, rows
 		for _, part := range s.parts() {
 			part.LimitCache(rows)
 		}
@@ -147,7 +141,7 @@ func (s *State) LimitCaches(rows int) {
 // Replace makes this state the other one, which must not be used again. The limit on the caches stays.
 func (s *State) Replace(other *State) {
 	assert.That(!s.IsHalfApplied(), "a snapshot is not installed in the middle of a frame")
-	other.LimitCaches(s.streams.CacheRows)
+	other.LimitCaches(s.Streams.Young.CacheRows)
 	other.Spending = s.Spending
 	other.Spending.HasGap = other.authorship.Begun
 	*s = *other
@@ -156,18 +150,7 @@ func (s *State) Replace(other *State) {
 
 // Counts is the number of streams that have not ended, and of remembered client IDs.
 func (s *State) Counts() (streams, clients int) {
-	return int(s.accounts.Total[quota.StreamCount]), s.Clients.Rows.Count() + int(s.Cold.shelved.named+s.Cold.shelved.issued+s.Cold.shelved.keys)
-}
-
-// AddArchived notes that the archive holds a segment with this hash, or zero if it has none. A repeat changes nothing.
-func (s *Summary) AddArchived(segment wire.Segment, hash wire.Hash) {
-	if segment < s.Archived {
-		return
-	}
-	s.Archived = segment + 1
-	if !hash.IsZero() {
-		s.Hashes.Add(segment, hash)
-	}
+	return int(s.accounts.Total[quota.StreamCount]), s.Clients.Rows.Count() + int(s.Cold.Shelved.Named+s.Cold.Shelved.Issued+s.Cold.Shelved.Keys)
 }
 
 func (s *State) remember(saving *wire.Append, first wire.Index) {
@@ -184,7 +167,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 	switch command := command.(type) {
 	case *wire.Membership:
 		s.Membership = *command
-		s.Consents, s.ArchiveTerms = s.Consents.without(command.Removed), s.ArchiveTerms.without(command.Removed)
+		s.Consents, s.ArchiveTerms = s.Consents.Without(command.Removed), s.ArchiveTerms.Without(command.Removed)
 	case *wire.Runs:
 		s.Runs = *command
 	case *wire.Disks:
@@ -194,17 +177,17 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 	case *wire.SetTopic:
 		s.setTopic(command)
 	case *wire.LoadRows:
-		s.Rows().load(command)
+		s.Streams.Load(command, s.Shelf.Unshelve)
 	case *wire.ShelveRows:
-		s.Rows().shelve(command)
+		s.Shelf.Shelve(command)
 	case *wire.TurnRows:
-		s.Rows().turn(command)
+		s.Streams.Turn(command)
 	case *wire.ExpireStreams:
-		s.Rows().expire(command)
+		s.expireStreams(command)
 	case *wire.AdoptRows:
-		s.adoptRows(command, frame)
+		s.Cold.Adopt(command, frame, s.Deleted, s.Archived)
 	case *wire.MergeRuns:
-		s.Cold.merge(command)
+		s.Cold.Merge(command)
 	case *wire.Milestone:
 		if !command.IsV1() {
 			s.clock.Reckon(command.Uptime - s.Milestones.Last().Uptime)
@@ -262,7 +245,7 @@ func (s *State) applyUpkeep(frame wire.Frame, command wire.Command) {
 		breakWithLostHistory(s, frame.Cluster())
 		s.Rescues = append(slices.Clip(s.Rescues), wire.Rescue{Term: frame.Term(), Index: frame.FirstIndex(), Floor: frame.Floor()})
 	case *wire.Rehash:
-		s.rehash(command)
+		s.Rehash(command)
 	case *wire.Releases:
 		s.Releases = *command
 	case *wire.SetFormat:
@@ -295,7 +278,7 @@ func (s *Summary) Expire(before wire.Segment) {
 
 // AnswerRetry answers an append whose sequence number is known to be committed. It says saved only if the digests agree.
 func (s *State) AnswerRetry(retry *wire.Append) wire.Result {
-	if s.Rows().MayBeShelved(retry.Client) {
+	if s.Shelf.MayHaveClient(retry.Client) {
 		return wire.Refusal(wire.Busy, "client ID %q has just left memory: send this again", retry.Client)
 	}
 	return s.Clients.AnswerRetry(retry)
@@ -303,7 +286,7 @@ func (s *State) AnswerRetry(retry *wire.Append) wire.Result {
 
 // LastSequence is the last committed number of a named client ID, unless that is retired or not allowed.
 func (s *State) LastSequence(id string) (last wire.Sequence, known bool) {
-	if wire.CheckName(id) != nil || wire.IsIssued(id) || s.Rows().MayBeShelved(id) {
+	if wire.CheckName(id) != nil || wire.IsIssued(id) || s.Shelf.MayHaveClient(id) {
 		return 0, false
 	}
 	if c := s.Clients.Rows.Get(id); c != nil {
@@ -332,5 +315,5 @@ func HoldsErrand(s *State, request wire.Write) (result wire.Result, isDone bool)
 		return result, c.Retired
 	}
 	number := ProducerID(id)
-	return result, clients.IsHandedOut(id) && 0 < number && uint64(number) <= s.Issued && !s.Rows().MayBeShelved(id)
+	return result, clients.IsHandedOut(id) && 0 < number && uint64(number) <= s.Issued && !s.Shelf.MayHaveClient(id)
 }

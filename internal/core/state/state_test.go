@@ -66,7 +66,7 @@ func (p *pipeline) drawAppend() *wire.AppendRequest {
 func (p *pipeline) seal() {
 	now := int64(len(p.frames))
 	next, entries := sealed{results: map[attempt]wire.Result{}}, 0
-	next.commands = append(p.planner.Expiries(1000), p.planner.IndexBlocks(1000)...)
+	next.commands = append(p.planner.shelf.Expiries(1000), p.planner.blocks.Due(1000)...)
 	for range rapid.IntRange(0, 4).Draw(p.t, "writes") {
 		var decision Decision
 		if action := wire.ClientAction(rapid.IntRange(0, 20).Draw(p.t, "action")); action >= 18 {
@@ -155,7 +155,7 @@ func TestPlansApplyAndSurviveASnapshot(t *testing.T) {
 				t.Fatalf("stream %q is %+v after a snapshot, and else %+v", stream, got, want)
 			}
 		}
-		if joined.surplusPointers != p.state.surplusPointers || joined.accounts.Total != p.state.accounts.Total {
+		if joined.Streams.SurplusPointers != p.state.Streams.SurplusPointers || joined.accounts.Total != p.state.accounts.Total {
 			t.Fatal("the derived counts differ after a snapshot")
 		}
 		if running := joined.accounts.Total; len(p.planner.budget.Queue) > 0 || running != recounted(joined) {
@@ -166,8 +166,8 @@ func TestPlansApplyAndSurviveASnapshot(t *testing.T) {
 
 // recounted is what a state's rows add up to.
 func recounted(s *State) (total quota.Usage) {
-	for slot := range s.streams.Slots() {
-		total.Add(quota.StreamCharge(s.streams.At(slot).Name))
+	for slot := range s.Streams.Young.Slots() {
+		total.Add(quota.StreamCharge(s.Streams.Young.At(slot).Name))
 	}
 	for slot := range s.Clients.Rows.Slots() {
 		if c := s.Clients.Rows.At(slot); c.Name != "" {

@@ -5,6 +5,7 @@ import (
 
 	"tideline/internal/core/state/clients"
 	"tideline/internal/core/state/parts"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/wire"
 )
 
@@ -48,7 +49,7 @@ func (s *Succession) code(c *wire.Codec) {
 // which keeps apart two clusters that carry on from the same one. Named IDs and idempotency keys stay as they are.
 func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
 	s.Clients.RetireAll(clients.IsHandedOut)
-	s.Cold.shelved.endedID = s.Cold.shelved.highestID
+	s.Cold.Shelved.EndedID = s.Cold.Shelved.HighestID
 	s.Issued += leapOf(cluster)
 	s.Membership, s.Sponsor, s.Disks = membership, 0, nil
 	// The new replicas have settings of their own, and may have been given a copy of the archive.
@@ -65,8 +66,8 @@ func (s *State) GiveUpTail(from wire.Position, first wire.Index) {
 	if first == s.Entries() {
 		return
 	}
-	if s.Cold.shelved.named+s.Cold.shelved.keys > 0 {
-		s.Cold.lost = append(slices.Clip(s.Cold.lost), lostEntries{first, s.Entries()})
+	if s.Cold.Shelved.Named+s.Cold.Shelved.Keys > 0 {
+		s.Cold.Lost = append(slices.Clip(s.Cold.Lost), streams.LostEntries{First: first, End: s.Entries()})
 	}
 	s.Clients.ForgetAllFrom(first)
 }

@@ -24,7 +24,7 @@ func (p *Planner) withoutDeletedTopics(offsets []wire.CommittedOffset) []wire.Co
 		if row.Partitions > 0 || offset.IsEmpty() || !exists && !p.Cold().mayHaveEnded() || !p.state.Knows(offset.Topic) {
 			return false
 		}
-		return (exists || p.Cold().lifeOf(table.KeyOf(offset.Topic)).deleted) && p.topicOfRow(offset.Topic, row).Partitions == 0
+		return (exists || p.Cold().lifeOf(table.KeyOf(offset.Topic)).Deleted) && p.topicOfRow(offset.Topic, row).Partitions == 0
 	}
 	if !slices.ContainsFunc(offsets, isDead) {
 		return offsets
@@ -43,7 +43,7 @@ func raisedPastDeletions(p *Planner, offsets []wire.CommittedOffset) []wire.Comm
 		if offset.Partition != 0 || offset.Offset < 0 || !p.state.Knows(offset.Topic) {
 			continue
 		}
-		if deletedAt := int64(p.Cold().lifeOf(table.KeyOf(offset.Topic)).deletedAt); offset.Offset < deletedAt {
+		if deletedAt := int64(p.Cold().lifeOf(table.KeyOf(offset.Topic)).DeletedAt); offset.Offset < deletedAt {
 			if !isCopy {
 				offsets, isCopy = slices.Clone(offsets), true
 			}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/shelf"
 	"tideline/internal/core/wire"
 )
 
@@ -38,7 +39,7 @@ func TestATopicsOffsetsLeaveTheShelfToo(t *testing.T) {
 	shelve := func() {
 		l.restart()
 		l.state.clock.Age += limits.ClientIdleMillis
-		l.commands = append(l.commands, l.planner.Cold().Shelve(1<<20))
+		l.commands = append(l.commands, l.planner.shelf.Shelve(1<<20))
 	}
 	l.createTopic("in", 1)
 	l.createTopic("other", 1)
@@ -50,7 +51,7 @@ func TestATopicsOffsetsLeaveTheShelfToo(t *testing.T) {
 	l.requireOffset("in", wire.NoOffset)
 	l.requireOffset("other", 7)
 
-	l.planner.Cold().Load([]string{groupShelf + "g"})
+	l.planner.Cold().Load([]string{shelf.GroupPrefix + "g"})
 	l.commands = append(l.commands, l.planner.Cold().Loads(1<<20))
 	if l.requireOffset("in", wire.NoOffset); l.state.accounts.Total[quota.OffsetCount] != 1 {
 		t.Errorf("%d offsets are charged", l.state.accounts.Total[quota.OffsetCount])

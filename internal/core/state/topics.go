@@ -2,15 +2,17 @@ package state
 
 import (
 	"cmp"
+
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
 
 // implied is a topic as clients see it. One that nobody has created exists all the same, with one partition, once
 // another door has written to the stream of its name.
-func implied(name string, topic wire.Topic, stream life, end wire.Offset) wire.Topic {
-	if !stream.deleted && end > topic.Start(0) && wire.IsTopicName(name) {
-		topic.Partitions, topic.Birth = 1, topic.Birth^stream.birth
+func implied(name string, topic wire.Topic, stream streams.Life, end wire.Offset) wire.Topic {
+	if !stream.Deleted && end > topic.Start(0) && wire.IsTopicName(name) {
+		topic.Partitions, topic.Birth = 1, topic.Birth^stream.Birth
 	}
 	return topic
 }
@@ -26,7 +28,7 @@ func topicOfRow(s *State, name string, topic wire.Topic) wire.Topic {
 	if topic.Partitions > 0 {
 		return topic
 	}
-	return implied(name, topic, s.Rows().lifeOf(table.KeyOf(name)), s.EndOffset(name))
+	return implied(name, topic, s.Streams.LifeOf(table.KeyOf(name)), s.EndOffset(name))
 }
 
 // Topic describes a topic whose name is known. One that does not exist has no partitions.
@@ -46,8 +48,8 @@ func (s *State) setTopic(command *wire.SetTopic) {
 	isMadeAgain := s.Topics.Has(command.Name) && topicOfRow(s, command.Name, s.Topics.Get(command.Name)).Partitions == 0
 	s.applyToParts(command, s.applying.frame)
 	stream := table.KeyOf(command.Name) // It gets a row, so that listing the streams finds an empty topic too.
-	if _, quiet := s.Rows().editQuiet(stream, command.Owner); quiet == nil {
-		s.Rows().edit(stream, command.Owner)
+	if _, quiet := s.Streams.EditQuiet(stream, command.Owner); quiet == nil {
+		s.Streams.Edit(stream, command.Owner)
 	}
 	for partition := range int(command.Trimmed) {
 		s.trim(&wire.Trim{Stream: wire.PartitionStream(command.Name, partition), Before: command.Start(partition), Owner: command.Owner})
@@ -74,7 +76,7 @@ func (p *Planner) topic(name string) wire.Topic {
 }
 
 func (p *Planner) topicOfRow(name string, topic wire.Topic) wire.Topic {
-	if topic.Partitions > 0 || isShelfName(name) {
+	if topic.Partitions > 0 || streams.IsShelfName(name) {
 		return topic
 	}
 	return implied(name, topic, p.Cold().lifeOf(table.KeyOf(name)), p.nextOffset(name))

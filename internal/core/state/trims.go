@@ -11,25 +11,25 @@ import (
 )
 
 // HasTrims reports whether any stream has been trimmed.
-func (s *State) HasTrims() bool { return s.Cold.trimmed > 0 }
+func (s *State) HasTrims() bool { return s.Cold.Trimmed > 0 }
 
 // KnowsStarts reports whether Start may be asked about any stream, known or not.
-func (s *State) KnowsStarts() bool { return !s.Cold.filesHaveTrims }
+func (s *State) KnowsStarts() bool { return !s.Cold.FilesHaveTrims }
 
 // Start is the offset of a known stream's first entry that has not been trimmed.
 func (s *State) Start(stream string) wire.Offset {
 	if !s.HasTrims() || s.KnowsStarts() && !s.Knows(stream) {
 		return 0
 	}
-	return s.Rows().lifeOf(table.KeyOf(stream)).start
+	return s.Streams.LifeOf(table.KeyOf(stream)).Start
 }
 
 // Tally is the latest count of a known stream's bytes that the log has.
-func (s *State) Tally(stream string) wire.Tally { return s.Rows().lifeOf(table.KeyOf(stream)).tally }
+func (s *State) Tally(stream string) wire.Tally { return s.Streams.LifeOf(table.KeyOf(stream)).Tally }
 
 // EndOffset is a known stream's next offset. Unlike Stream it leaves a quiet stream's row out of the cache.
 func (s *State) EndOffset(stream string) wire.Offset {
-	_, head, _ := s.Rows().headOf(table.KeyOf(stream))
+	_, head, _ := s.Streams.HeadOf(table.KeyOf(stream))
 	return head.Offset
 }
 
@@ -37,22 +37,22 @@ func (s *State) trim(command *wire.Trim) {
 	if command.Before == 0 && !command.Closes {
 		return // It may have no row.
 	}
-	row := s.Rows().edit(table.KeyOf(command.Stream), command.Owner)
+	row := s.Streams.Edit(table.KeyOf(command.Stream), command.Owner)
 	assert.That(row.End.Offset > 0 && command.Before <= row.End.Offset, "only entries that exist are trimmed")
-	if command.Before > row.start {
-		if s.Removals.NoteTrim(command.Stream, wire.OffsetRange{From: row.start, Until: command.Before}, s.LogID.End+wire.StampBytes); row.start == 0 {
-			s.Cold.trimmed++
+	if command.Before > row.Start {
+		if s.Removals.NoteTrim(command.Stream, wire.OffsetRange{From: row.Start, Until: command.Before}, s.LogID.End+wire.StampBytes); row.Start == 0 {
+			s.Cold.Trimmed++
 		}
-		if row.start = command.Before; command.Tally != (wire.Tally{}) {
-			row.tally = command.Tally
+		if row.Start = command.Before; command.Tally != (wire.Tally{}) {
+			row.Tally = command.Tally
 		}
 	}
 	if command.Birth != 0 {
-		row.deletedAt, row.birth = command.Before, command.Birth
+		row.DeletedAt, row.Birth = command.Before, command.Birth
 	}
-	if next := row.life; command.Closes || command.Deletes {
-		next.closed, next.deleted = next.closed || command.Closes, next.deleted || command.Deletes
-		s.Rows().changeLife(command.Stream, row, next)
+	if next := row.Life; command.Closes || command.Deletes {
+		next.Closed, next.Deleted = next.Closed || command.Closes, next.Deleted || command.Deletes
+		s.Streams.ChangeLife(command.Stream, row, next)
 	}
 	if command.Birth != 0 {
 		endTopic(s, command.Stream)
@@ -123,7 +123,7 @@ func (p *Planner) trim(stream string, request *wire.TopicRequest) Decision {
 	before := request.Before
 	decision := Decision{Result: wire.Result{Offset: max(start, before)}}
 	if before > start && !request.DryRun {
-		p.trims[stream] = &wire.Trim{Stream: stream, Before: before, Owner: request.Owner, Closes: p.Cold().lifeOf(table.KeyOf(stream)).closed}
+		p.trims[stream] = &wire.Trim{Stream: stream, Before: before, Owner: request.Owner, Closes: p.Cold().lifeOf(table.KeyOf(stream)).Closed}
 		decision.Command = p.trims[stream]
 	}
 	return decision
@@ -132,39 +132,12 @@ func (p *Planner) trim(stream string, request *wire.TopicRequest) Decision {
 // Expire plans a trim that a topic's policy calls for. It returns nil if that policy no longer holds, or the trim would change nothing.
 func (p *Planner) Expire(stream string, before wire.Offset, tally wire.Tally, policy topicconfig.Policy) *wire.Trim {
 	name, _, _ := wire.StreamPartition(stream)
-	if p.topics.Policy(name) != policy || !p.state.Rows().isPinned(stream) || before <= p.start(stream) {
+	if p.topics.Policy(name) != policy || !p.state.Streams.IsPinned(stream) || before <= p.start(stream) {
 		return nil
 	}
 	_, user, _ := p.topics.Row(name)
-	p.trims[stream] = &wire.Trim{Stream: stream, Before: before, Owner: user, Tally: tally, Closes: p.Cold().lifeOf(table.KeyOf(stream)).closed}
+	p.trims[stream] = &wire.Trim{Stream: stream, Before: before, Owner: user, Tally: tally, Closes: p.Cold().lifeOf(table.KeyOf(stream)).Closed}
 	return p.trims[stream]
-}
-
-// Starts has some of the trimmed streams. Starts only rise, so their rows may be noted in any order.
-type Starts map[string]wire.Offset
-
-// Note takes a row from the files.
-func (s Starts) Note(name, value []byte) {
-	if value[0]&(hasStart|isExpired) == hasStart {
-		s[string(name)] = max(s[string(name)], encodedStream(value).life().start)
-	}
-}
-
-// StartsInMemory returns the work of noting the rows that are in memory now, for any thread to do.
-func (r Rows) StartsInMemory() func(Starts) {
-	generations := [...]table.Frozen[stream]{r.older.Freeze(), r.streams.Freeze()}
-	return func(starts Starts) {
-		for _, rows := range generations {
-			for slot := range rows.Slots() {
-				starts.Note(rows.Encoded(slot))
-			}
-			for cached := range rows.CachedRows() {
-				if cached.Value.start > 0 {
-					starts[cached.Name] = cached.Value.start
-				}
-			}
-		}
-	}
 }
 
 // MayBeTrimmedSince is MayBeSince for all that a stream has before its start.

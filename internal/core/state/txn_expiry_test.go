@@ -7,6 +7,7 @@ import (
 
 	"tideline/internal/core/state/parts"
 	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/state/txns"
 	"tideline/internal/core/wire"
 )
@@ -16,7 +17,7 @@ func (l *leader) idleOutTxns(shelfBytes int) {
 	l.commit()
 	l.planner.limits.GenerationBytes, l.planner.limits.ShelfBytes = 1<<20, shelfBytes
 	l.state.clock.Age += (txns.IdleFactor + 1) * l.planner.limits.ClientIdleMillis
-	l.commands = l.planner.Cold().ExpireTxns(1 << 20)
+	l.commands = l.planner.shelf.ExpireTxns(1 << 20)
 	if l.commit(); l.state.Txns.Count() > 0 {
 		l.t.Fatal("an idle ID is still in memory")
 	}
@@ -24,7 +25,7 @@ func (l *leader) idleOutTxns(shelfBytes int) {
 
 // sifted loads the rows that a write needs, as a replica does before it decides.
 func (l *leader) sifted(write wire.Write) wire.Write {
-	if cold := l.planner.Cold(); cold.MustSift() && cold.Sift(&wire.BundleOf(0, write).AppendBundle, 0, true, new([]string)) == Unloaded {
+	if cold := l.planner.Cold(); cold.MustSift() && cold.Sift(&wire.BundleOf(0, write).AppendBundle, 0, true, new([]string)) == streams.Unloaded {
 		l.commands = append(l.commands, cold.Loads(1<<20))
 		l.commit()
 	}
@@ -94,7 +95,7 @@ func TestAFullShelfRefusesNewTransactionalIDsAndForgetsNoneEarly(t *testing.T) {
 		l.commit()
 	}
 	l.state.clock.Age += (txns.IdleFactor - 1) * limits.ClientIdleMillis
-	l.commands = l.planner.Cold().ExpireTxns(1 << 20)
+	l.commands = l.planner.shelf.ExpireTxns(1 << 20)
 	if l.commit(); l.state.Txns.Count() != made || made > 60 {
 		t.Errorf("of %d IDs, %d are left before their time", made, l.state.Txns.Count())
 	}
@@ -107,8 +108,8 @@ func TestARowThatVersion6ShelvedIsRead(t *testing.T) {
 	c := withStagedOffset(t)
 	row := c.planner.Txns().Row(c.Name)
 	encoded := wire.Marshal(nil, &row)
-	content := life{shelved: parts.Shelved(encoded[:len(encoded)-len(wire.Marshal(nil, &row.Outcomes))-1])}
-	if loaded := new(txns.Row); !txns.Unpack(content.shelved, loaded) || loaded.TxnHead != row.TxnHead || loaded.Outcomes.IsKept {
+	content := streams.Life{Shelved: parts.Shelved(encoded[:len(encoded)-len(wire.Marshal(nil, &row.Outcomes))-1])}
+	if loaded := new(txns.Row); !txns.Unpack(content.Shelved, loaded) || loaded.TxnHead != row.TxnHead || loaded.Outcomes.IsKept {
 		t.Errorf("it is read as %+v", loaded)
 	}
 }

@@ -151,7 +151,7 @@ func TestReplicasThatWereUpgradedAtDifferentFramesComeToAgree(t *testing.T) {
 	for _, bounds := range []int{1, 0} { // Only the first leader writes one.
 		l := newLeader(t, late, roomyLimits())
 		l.date += 1000
-		l.commands = append(l.planner.Expiries(64<<10), l.planner.Expiries(64<<10)...)
+		l.commands = append(l.planner.shelf.Expiries(64<<10), l.planner.shelf.Expiries(64<<10)...)
 		if len(l.commands) != bounds {
 			t.Errorf("the leader planned %d commands, not %d", len(l.commands), bounds)
 		}
@@ -207,7 +207,7 @@ func TestTheBoundIsStillWrittenAfterACheckpointInTheNewFormat(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if commands := newLeader(t, reloaded(t, old), roomyLimits()).planner.Expiries(64 << 10); len(commands) != 1 {
+	if commands := newLeader(t, reloaded(t, old), roomyLimits()).planner.shelf.Expiries(64 << 10); len(commands) != 1 {
 		t.Errorf("the leader planned %v", commands)
 	}
 }
@@ -220,7 +220,7 @@ func TestWhatTheOlderVersionSavedWithALaterDateIsNotSavedTwice(t *testing.T) {
 			t.Fatal(err)
 		}
 		ahead := old.clock.Date + 2*wire.MaxTimeAhead
-		old.streams.Edit("t").End.Time, old.Whole.End.Time = ahead, max(old.Whole.End.Time, ahead) // As if its last batch had that date.
+		old.Streams.Young.Edit("t").End.Time, old.Whole.End.Time = ahead, max(old.Whole.End.Time, ahead) // As if its last batch had that date.
 		old.inherit(false)
 		batch := func(stream string, time int64) *wire.AppendRequest {
 			request := produceTo(stream, "ann", wire.Producer{ID: 1, Epoch: 1}, wire.Record{Time: time})

@@ -193,7 +193,7 @@ func (cs *Clients) Implies(saved *state.State) error {
 		}
 		rows++
 		last, _ := slices.BinarySearch(c.saved, saved.Entries())
-		for number := max(last-wire.MinKeep, 0) + 1; number <= last+1 && !ended && !saved.Rows().MayBeShelved(c.id); number++ {
+		for number := max(last-wire.MinKeep, 0) + 1; number <= last+1 && !ended && !saved.Shelf.MayHaveClient(c.id); number++ {
 			got := saved.Clients.Recall(c.id, wire.Sequence(number))
 			if recalled := got.Code == wire.OK; recalled != (number <= last) || recalled && got.Index != c.saved[number-1] {
 				return fmt.Errorf("its checkpoint at %v, where client %q had saved %d appends, says of number %d: %v at index %d",

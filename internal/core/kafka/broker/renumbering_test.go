@@ -164,7 +164,7 @@ func (s *story) forget() {
 		s.date += 100
 		s.commit(state.Decision{})
 	}
-	for _, command := range s.planner.Expiries(1 << 10) {
+	for _, command := range s.planner.Shelf().Expiries(1 << 10) {
 		s.tell("%T", command)
 		s.commit(state.Decision{Command: command})
 	}

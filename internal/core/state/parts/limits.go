@@ -22,3 +22,6 @@ type Limits struct {
 // PressedIdleDivisor gives how long a row must be idle to expire early. At the default it is over five minutes, and a
 // Kafka producer gives up its retries after two.
 const PressedIdleDivisor = 256
+
+// SweepRows is how many rows one step of a sweep looks at, so that none is slow however large the tables are.
+const SweepRows = 64

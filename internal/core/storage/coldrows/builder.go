@@ -60,7 +60,7 @@ func (b *builder) report(one *build) {
 }
 
 func (b *builder) start(one *build) {
-	recipe, reader := b.State.Rows().RecipeOf(one.number), &rowfile.Reader{Cache: b.cache}
+	recipe, reader := b.State.Streams.RecipeOf(one.number), &rowfile.Reader{Cache: b.cache}
 	room, merges := int64(2*b.config.FileBytes), 1
 	if b.State.Cold.IsFlush(one.number) {
 		room, merges = int64(spareFiles*b.config.FileBytes), 0

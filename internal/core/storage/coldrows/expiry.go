@@ -6,6 +6,7 @@ import (
 
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/state"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/storage/rowfile"
 	"tideline/internal/core/wire"
 )
@@ -19,10 +20,10 @@ const stepRowsInMemory, stepNames, restPauses = 256, 512, 100
 type expiry struct {
 	stepAt time.Duration
 	names  []string // Those to offer to the planner.
-	passes [len(state.Sweeps{})]pass
+	passes [len(streams.Sweeps{})]pass
 }
 
-// pass is one state.Sweep's way through the files.
+// pass is one streams.Sweep's way through the files.
 type pass struct {
 	isScanning bool
 	from       string        // Where it goes on.
@@ -52,7 +53,7 @@ func (k *Keeper) expire(plan state.ColdPlan) (commands []wire.Command) {
 	return append(commands, expired)
 }
 
-func (k *Keeper) scanForExpired(p *pass, sweep state.Sweep) {
+func (k *Keeper) scanForExpired(p *pass, sweep streams.Sweep) {
 	runs, term := k.State.Cold.Runs, k.leader.term
 	if sweep.IsDue == nil || p.isScanning || len(runs) == 0 || p.from == "" && (k.now < p.nextAt || sweep.Basis == p.basis) {
 		return

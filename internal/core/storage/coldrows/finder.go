@@ -6,7 +6,7 @@ import (
 
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/base/slotindex"
-	"tideline/internal/core/state"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/storage/rowfile"
 	"tideline/internal/core/storage/store"
 )
@@ -92,7 +92,7 @@ func (f *Finder) Await(user string, names []string, then func(ok bool)) {
 // ForgetOld bounds the rows that the state has been told of. It must not be called during a state.Placement.
 func (f *Finder) ForgetOld() {
 	isDue := f.earlier == 0 && f.now >= f.forgetAt || f.now-f.forgotAt > mostFetchedLife
-	if isDue && f.State.Rows().AgeFetched(f.config.FetchedRows) {
+	if isDue && f.State.Streams.AgeFetched(f.config.FetchedRows) {
 		f.waiting, f.earlier, f.forgotAt, f.forgetAt = 0, f.earlier+f.waiting, f.now, f.now+fetchedGrace
 		f.forgettings++
 	}
@@ -106,7 +106,7 @@ func (f *Finder) searchFor(user, name string) *search {
 	s := f.openSearch(user)
 	s.names = append(s.names, name)
 	f.byName.Put(hash, name, s)
-	f.State.Rows().Seek(name)
+	f.State.Streams.Seek(name)
 	return s
 }
 
@@ -147,9 +147,9 @@ func (f *Finder) scan(user string, scan func(*rowfile.Reader) bool, then func(ok
 }
 
 // List finds a page of streams, or gives nil. Then may be called at once.
-func (f *Finder) List(user, prefix, from string, count int, then func(*state.Page)) {
+func (f *Finder) List(user, prefix, from string, count int, then func(*streams.Page)) {
 	list := func() {
-		page := f.State.Rows().List(prefix, from, count)
+		page := f.State.Streams.List(prefix, from, count)
 		if !page.NeedsFiles() {
 			then(page)
 			return
@@ -161,7 +161,7 @@ func (f *Finder) List(user, prefix, from string, count int, then func(*state.Pag
 			then(page)
 		})
 	}
-	sort, keep := f.State.Rows().Sorting()
+	sort, keep := f.State.Streams.Sorting()
 	if sort == nil {
 		list()
 		return
@@ -205,7 +205,7 @@ func (f *Finder) start(s *search) {
 			return
 		}
 		for i, name := range s.names {
-			f.State.Rows().Fetched(name, values[i])
+			f.State.Streams.Fetched(name, values[i])
 		}
 		f.finish(s, true)
 	})
@@ -214,7 +214,7 @@ func (f *Finder) start(s *search) {
 func (f *Finder) finish(s *search, ok bool) {
 	for _, name := range s.names {
 		f.byName.Remove(slotindex.Of(name), name)
-		f.State.Rows().EndSearch(name)
+		f.State.Streams.EndSearch(name)
 	}
 	for _, w := range s.waiters {
 		w.failed = w.failed || !ok

@@ -65,7 +65,7 @@ func (k *Keeper) Commands(planner *state.Planner) (commands []wire.Command) {
 	}
 	if now := (basis{numbered: cold.Numbered, runs: len(cold.Runs)}); now != l.merged {
 		l.merged = now
-		if merge := k.State.Rows().NextMerge(); merge.Runs > 0 { // It does nothing if another that is in flight takes these runs.
+		if merge := k.State.Streams.NextMerge(); merge.Runs > 0 { // It does nothing if another that is in flight takes these runs.
 			merge.FileBytes = uint64(k.config.FileBytes)
 			commands = append(commands, &merge)
 			k.Board.Trace(notice.RowsMerged)

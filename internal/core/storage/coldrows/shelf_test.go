@@ -100,7 +100,7 @@ func TestAShelvedIssuedIDLastsItsTimeUnlessARescueEndsIt(t *testing.T) {
 			s.expect(wire.OK, lockstep.Append(ids[len(ids)-1], 1, "busy", nil))
 			s.age(50 * time.Millisecond)
 		}
-		if !s.savedState().Rows().MayBeShelved(ids[0]) {
+		if !s.savedState().Shelf.MayHaveClient(ids[0]) {
 			t.Fatal("the oldest ID is still in memory")
 		}
 		return ids

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tideline/internal/core/state"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 )
@@ -99,7 +100,7 @@ func followFrom(survivors []survivor, start []byte, strayed []*store.Survey) (*S
 			return nil, err
 		}
 		j, before := joiner{strayed: slices.Clone(strayed), compared: map[*store.Survey]int{}, unproven: unproven}, len(misfits)
-		recipes := make(map[uint64]state.Recipe)
+		recipes := make(map[uint64]streams.Recipe)
 		salvage, err := follow(survivors, log, func(found copyOf) bool {
 			isMisfit := slices.ContainsFunc(misfits, func(misfit copyOf) bool { return misfit.frame.Tip() == found.frame.Tip() })
 			if len(misfits) > before || isMisfit || !j.admits(found) {

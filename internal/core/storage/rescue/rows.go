@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"tideline/internal/core/state"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/storage/coldrows"
 	"tideline/internal/core/storage/rowfile"
 	"tideline/internal/core/storage/store"
@@ -24,10 +25,10 @@ func (r *rebuiltRows) Fields(c *wire.Codec) {
 }
 
 // noteRecipes goes before each frame of a replay.
-func noteRecipes(log *state.State, recipes map[uint64]state.Recipe) {
+func noteRecipes(log *state.State, recipes map[uint64]streams.Recipe) {
 	for _, number := range log.Cold.Due() {
 		if recipes[number] == nil {
-			recipes[number] = log.Rows().RecipeOf(number)
+			recipes[number] = log.Streams.RecipeOf(number)
 		}
 	}
 }
@@ -35,7 +36,7 @@ func noteRecipes(log *state.State, recipes map[uint64]state.Recipe) {
 // rowSources is everywhere that a rescue can get a file from.
 type rowSources struct {
 	copies  []rowfile.Source
-	recipes map[uint64]state.Recipe
+	recipes map[uint64]streams.Recipe
 	built   map[uint64][]byte
 }
 

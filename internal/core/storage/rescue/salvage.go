@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"tideline/internal/core/state"
+	"tideline/internal/core/state/streams"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 )
@@ -75,9 +76,9 @@ type Salvage struct {
 	untiedEnd  wire.Position // Of the last frame that is kept from a survivor beyond its tie.
 	setAside   []wire.NodeID
 	holders    []holder
-	prints     fingerprints            // Of the frames that are not in the archive.
-	printsFrom wire.Index              // The first index in those.
-	recipes    map[uint64]state.Recipe // Of the files of rows that the survivors' frames adopt.
+	prints     fingerprints              // Of the frames that are not in the archive.
+	printsFrom wire.Index                // The first index in those.
+	recipes    map[uint64]streams.Recipe // Of the files of rows that the survivors' frames adopt.
 	rebuilt    []rebuiltRows
 	unsealed   []wire.Frame // Whole and needed, but with a damaged seal.
 	// contradicted is the survivors that have a frame in doubt where another has a different one of the same term.

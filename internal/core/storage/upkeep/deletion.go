@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tideline/internal/core/base/notice"
-	"tideline/internal/core/state"
+	"tideline/internal/core/state/segments"
 	"tideline/internal/core/wire"
 )
 
@@ -29,8 +29,8 @@ type consenting struct {
 
 // deletion is the leader's side, for one term.
 type deletion struct {
-	requests   []wire.Consent // Not yet proposed.
-	proposed   state.Consents // The committed consents, with this leader's proposals applied.
+	requests   []wire.Consent    // Not yet proposed.
+	proposed   segments.Consents // The committed consents, with this leader's proposals applied.
 	complainAt time.Duration
 	wait       string // See RetentionWait.
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tideline/internal/core/base/notice"
-	"tideline/internal/core/state"
+	"tideline/internal/core/state/segments"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 )
@@ -24,7 +24,7 @@ type expiry struct {
 	// The rest is the leader's, for one term.
 	term       wire.Term
 	requests   []wire.ArchiveTerms
-	proposed   state.ArchiveTerms
+	proposed   segments.ArchiveTerms
 	complainAt time.Duration
 	wait       string // What the operator's rule last complained of, unless that is over.
 

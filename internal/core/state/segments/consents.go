@@ -1,4 +1,4 @@
-package state
+package segments
 
 import (
 	"slices"
@@ -28,6 +28,6 @@ func (cs Consents) With(latest wire.Consent) Consents {
 	return cs
 }
 
-func (cs Consents) without(removed []wire.NodeID) Consents {
+func (cs Consents) Without(removed []wire.NodeID) Consents {
 	return slices.DeleteFunc(slices.Clone(cs), func(consent wire.Consent) bool { return slices.Contains(removed, consent.Node) })
 }

@@ -1,4 +1,4 @@
-package state
+package segments
 
 import (
 	"slices"
@@ -19,12 +19,12 @@ func (ts ArchiveTerms) Of(node wire.NodeID) wire.ArchiveTerms {
 
 // With replaces one replica's terms.
 func (ts ArchiveTerms) With(latest wire.ArchiveTerms) ArchiveTerms {
-	if ts = ts.without([]wire.NodeID{latest.Node}); latest.Expires() {
+	if ts = ts.Without([]wire.NodeID{latest.Node}); latest.Expires() {
 		ts = append(ts, latest)
 	}
 	return ts
 }
 
-func (ts ArchiveTerms) without(removed []wire.NodeID) ArchiveTerms {
+func (ts ArchiveTerms) Without(removed []wire.NodeID) ArchiveTerms {
 	return slices.DeleteFunc(slices.Clone(ts), func(terms wire.ArchiveTerms) bool { return slices.Contains(removed, terms.Node) })
 }

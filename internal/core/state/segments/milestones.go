@@ -1,4 +1,4 @@
-package state
+package segments
 
 import (
 	"sort"
@@ -53,6 +53,6 @@ func (ms Milestones) Ago(present wire.Moment, ago int64) wire.Milestone {
 	return ms[:sort.Search(len(ms), isYounger)].Last()
 }
 
-func (ms *Milestones) code(c *wire.Codec) {
+func (ms *Milestones) Code(c *wire.Codec) {
 	wire.Each(c, (*[]wire.Milestone)(ms), func(c *wire.Codec, m *wire.Milestone) { m.CodeAs(c, !c.Since(7)) })
 }

@@ -1,4 +1,4 @@
-package state
+package streams
 
 import (
 	"bytes"
@@ -21,18 +21,18 @@ const mostUnsorted = 1024
 
 // Sorting returns the work that should come before List, for any thread to do, and what the state's thread must do after that.
 // They are nil if there is none.
-func (r Rows) Sorting() (run, finish func()) {
-	sorted, young, older := r.sorted, r.streams.Slots(), r.older.Slots()
+func (t *Table) Sorting() (run, finish func()) {
+	sorted, young, older := t.sorted, t.Young.Slots(), t.Older.Slots()
 	if young-len(sorted.young)+older-len(sorted.older) <= mostUnsorted {
 		return nil, nil
 	}
-	youngNames, olderNames, generation := r.streams.FreezeNames(), r.older.FreezeNames(), r.Cold.Generation
+	youngNames, olderNames, generation := t.Young.FreezeNames(), t.Older.FreezeNames(), t.summary.Cold.Generation
 	run = func() {
 		sorted = sortedSlots{youngNames.Sort(sorted.young, young), olderNames.Sort(sorted.older, older)}
 	}
 	return run, func() {
-		if r.Cold.Generation == generation {
-			r.sorted = sorted
+		if t.summary.Cold.Generation == generation {
+			t.sorted = sorted
 		}
 	}
 }
@@ -42,7 +42,7 @@ type Listed struct {
 	Name       string
 	Start, End wire.Offset
 	IsVacant   bool // It has been deleted, or has expired.
-	birth      wire.Birth
+	Birth      wire.Birth
 }
 
 // Page is the streams with a prefix, from a name on. It has one more than was asked for, unless there are no more.
@@ -55,14 +55,14 @@ type Page struct {
 }
 
 // List begins a page with the rows in memory. If it NeedsFiles, Finish must follow.
-func (r Rows) List(prefix, from string, count int) *Page {
+func (t *Table) List(prefix, from string, count int) *Page {
 	const leastName = " " // Any before it is no stream's.
-	p := &Page{prefix: prefix, from: max(from, prefix, leastName), count: count + 1, runs: r.Cold.Runs}
-	p.Streams = p.join(p.within(&r.streams, r.sorted.young), p.within(&r.older, r.sorted.older))
+	p := &Page{prefix: prefix, from: max(from, prefix, leastName), count: count + 1, runs: t.summary.Cold.Runs}
+	p.Streams = p.join(p.within(&t.Young, t.sorted.young), p.within(&t.Older, t.sorted.older))
 	return p
 }
 
-func (p *Page) within(t *table.Table[stream], sorted []uint32) (found []Listed) {
+func (p *Page) within(t *table.Table[Row], sorted []uint32) (found []Listed) {
 	first := sort.Search(len(sorted), func(i int) bool { return string(t.NameAt(sorted[i])) >= p.from })
 	slots := slices.Clone(sorted[first:min(first+p.count, len(sorted))])
 	for slot := len(sorted); slot < t.Slots(); slot++ {
@@ -74,7 +74,7 @@ func (p *Page) within(t *table.Table[stream], sorted []uint32) (found []Listed) 
 		next := listed(t.Encoded(int(slot)))
 		if entry := t.Cached(table.KeyOf(next.Name)); entry != nil {
 			row := &entry.Value
-			next = Listed{next.Name, row.start, row.End.Offset, row.isVacant(), row.birth}
+			next = Listed{next.Name, row.Start, row.End.Offset, row.IsVacant(), row.Birth}
 		}
 		found = append(found, next)
 	}
@@ -86,8 +86,8 @@ func (p *Page) takes(name []byte) bool {
 }
 
 func listed(name, value []byte) Listed {
-	life := encodedStream(value).life()
-	return Listed{string(name), life.start, encodedStream(value).head().Offset, life.isVacant(), life.birth}
+	life := Encoded(value).Life()
+	return Listed{string(name), life.Start, Encoded(value).Head().Offset, life.IsVacant(), life.Birth}
 }
 
 func (p *Page) join(newer, older []Listed) []Listed {
@@ -126,19 +126,4 @@ func (p *Page) Finish(reader *rowfile.Reader) bool {
 		p.Streams = p.join(p.Streams, found)
 	}
 	return isSound
-}
-
-// TopicOf is State.Topic for a stream that has been listed, and need not be known.
-func (r Rows) TopicOf(found Listed) wire.TopicView {
-	topic := r.Topics.Get(found.Name)
-	if topic.Partitions > 0 {
-		return r.Topic(found.Name)
-	}
-	if topic = implied(found.Name, topic, life{birth: found.birth}, found.End); found.IsVacant || topic.Partitions == 0 {
-		return wire.TopicView{Name: found.Name}
-	}
-	if found.Start > 0 {
-		topic.Starts = []wire.Offset{max(found.Start, topic.Start(0))}
-	}
-	return wire.TopicView{Name: found.Name, Topic: topic, Ends: []wire.Offset{found.End}}
 }

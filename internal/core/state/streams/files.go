@@ -1,4 +1,4 @@
-package state
+package streams
 
 import (
 	"slices"
@@ -19,13 +19,13 @@ type Cold struct {
 	Runs       rowfile.Runs
 	Retired    []RetiredFile // Oldest first.
 
-	flushing  uint64 // The number of the file that is due for the older generation, or 0.
+	Flushing  uint64 // The number of the file that is due for the older generation, or 0.
 	fileBytes uint64
-	// trimmed and ended count rows, wherever they are, so that a log with none pays nothing for them.
-	trimmed, ended uint64
-	filesHaveTrims bool
-	shelved        shelved
-	lost           []lostEntries
+	// Trimmed and ended count rows, wherever they are, so that a log with none pays nothing for them.
+	Trimmed, Ended uint64
+	FilesHaveTrims bool
+	Shelved        Shelved
+	Lost           []LostEntries
 }
 
 // RetiredFile has been merged into others. A restore that ends before that still needs it from the archive.
@@ -45,8 +45,8 @@ func (c *Cold) nextNumber() uint64 {
 
 // Due lists the numbers of the files that are to be built, the most urgent first.
 func (c *Cold) Due() (numbers []uint64) {
-	if c.flushing != 0 {
-		numbers = append(numbers, c.flushing)
+	if c.Flushing != 0 {
+		numbers = append(numbers, c.Flushing)
 	}
 	for _, run := range c.Runs {
 		if run.Absorbs > 0 {
@@ -57,35 +57,35 @@ func (c *Cold) Due() (numbers []uint64) {
 }
 
 // IsFlush reports whether a file that is due is made from memory.
-func (c *Cold) IsFlush(number uint64) bool { return number == c.flushing }
+func (c *Cold) IsFlush(number uint64) bool { return number == c.Flushing }
 
 // IsFlushing is true from when the young generation becomes the older until a file has it.
-func (c *Cold) IsFlushing() bool { return c.flushing != 0 }
+func (c *Cold) IsFlushing() bool { return c.Flushing != 0 }
 
 func (c *Cold) mergeOf(number uint64) int {
 	return slices.IndexFunc(c.Runs, func(run rowfile.Run) bool { return run.Absorbs > 0 && run.Due == number })
 }
 
-func (c *Cold) merge(command *wire.MergeRuns) {
+func (c *Cold) Merge(command *wire.MergeRuns) {
 	var begun bool
 	if c.Runs, begun = c.Runs.WithMerge(command, c.Numbered+1); begun {
 		c.nextNumber()
 	}
 }
 
-func (s *Summary) adoptRows(command *wire.AdoptRows, frame wire.Frame) {
-	c := &s.Cold
+// Adopt takes a file that was due. The segments before deleted are gone, and those before archived are in the archive.
+func (c *Cold) Adopt(command *wire.AdoptRows, frame wire.Frame, deleted, archived wire.Segment) {
 	file := rowfile.File{RowFile: command.File, Cluster: frame.Cluster(), Segment: frame.Start().Segment()}
-	c.filesHaveTrims = c.filesHaveTrims || file.HasTrims
-	if c.flushing != 0 && file.Number == c.flushing {
-		c.Runs, c.flushing = slices.Concat(rowfile.Runs{{Files: []rowfile.File{file}}}, c.Runs), 0
+	c.FilesHaveTrims = c.FilesHaveTrims || file.HasTrims
+	if c.Flushing != 0 && file.Number == c.Flushing {
+		c.Runs, c.Flushing = slices.Concat(rowfile.Runs{{Files: []rowfile.File{file}}}, c.Runs), 0
 		return
 	}
 	at := c.mergeOf(file.Number)
 	assert.That(at >= 0, "only a file that is due is adopted")
 	var passed []rowfile.File
 	c.Runs, passed = c.Runs.WithMerged(at, file, c.nextNumber())
-	for len(c.Retired) > 0 && (c.Retired[0].In < s.Deleted || c.Retired[0].In+retiredSegments < s.Archived) {
+	for len(c.Retired) > 0 && (c.Retired[0].In < deleted || c.Retired[0].In+retiredSegments < archived) {
 		c.Retired = c.Retired[1:]
 	}
 	for i := 0; i < len(passed) && command.Archives; i++ {
@@ -94,18 +94,18 @@ func (s *Summary) adoptRows(command *wire.AdoptRows, frame wire.Frame) {
 }
 
 // NextMerge is the merge that should begin, if its count of runs is not 0.
-func (r Rows) NextMerge() wire.MergeRuns {
-	return r.Cold.Runs.NextMerge(uint64(r.accounts.Total[quota.StreamCount]) + r.Cold.ended + r.Cold.shelved.count())
+func (t *Table) NextMerge() wire.MergeRuns {
+	return t.summary.Cold.Runs.NextMerge(uint64(t.Accounts.Total[quota.StreamCount]) + t.summary.Cold.Ended + t.summary.Cold.Shelved.Count())
 }
 
 // Recipe builds a file. It gives no bytes if the reader lacks a block. Any thread may call it, while the state moves on.
 type Recipe func(*rowfile.Reader) (wire.RowFile, []byte)
 
 // RecipeOf returns nil unless the file is due.
-func (r Rows) RecipeOf(number uint64) Recipe {
-	if at := r.Cold.mergeOf(number); at >= 0 {
-		inputs, from, bytes := r.Cold.Runs.Inputs(at), r.Cold.Runs[at].Beyond(), int(r.Cold.Runs[at].FileBytes)
-		isOldest := at+len(inputs) == len(r.Cold.Runs)-1
+func (t *Table) RecipeOf(number uint64) Recipe {
+	if at := t.summary.Cold.mergeOf(number); at >= 0 {
+		inputs, from, bytes := t.summary.Cold.Runs.Inputs(at), t.summary.Cold.Runs[at].Beyond(), int(t.summary.Cold.Runs[at].FileBytes)
+		isOldest := at+len(inputs) == len(t.summary.Cold.Runs)-1
 		return func(reader *rowfile.Reader) (wire.RowFile, []byte) {
 			w := streamWriter{Writer: rowfile.NewWriter(bytes, bytes), dropsTombstones: isOldest}
 			if !reader.Scan(inputs, from, func(name, value []byte) bool { return w.add(name, value) < bytes }) {
@@ -114,10 +114,10 @@ func (r Rows) RecipeOf(number uint64) Recipe {
 			return w.finish(number)
 		}
 	}
-	if number == 0 || number != r.Cold.flushing {
+	if number == 0 || number != t.summary.Cold.Flushing {
 		return nil
 	}
-	older, bytes := r.older.Freeze(), int(r.Cold.fileBytes)
+	older, bytes := t.Older.Freeze(), int(t.summary.Cold.fileBytes)
 	return func(*rowfile.Reader) (wire.RowFile, []byte) {
 		w := streamWriter{Writer: rowfile.NewWriter(bytes, older.Size())}
 		for name, value := range older.InOrder() {
@@ -147,7 +147,7 @@ func (w *streamWriter) add(name, value []byte) (bytes int) {
 
 func (w *streamWriter) finish(number uint64) (wire.RowFile, []byte) {
 	if len(w.dropped) > 0 {
-		w.Add(w.dropped, tombstone)
+		w.Add(w.dropped, Tombstone)
 	}
 	file, data := w.Finish()
 	file.Number, file.HasTrims = number, w.flags&hasStart != 0
@@ -156,13 +156,13 @@ func (w *streamWriter) finish(number uint64) (wire.RowFile, []byte) {
 
 // Fields lists the fields for a codec.
 func (c *Cold) Fields(codec *wire.Codec) {
-	for _, number := range [...]*uint64{&c.Generation, &c.Numbered, &c.flushing, &c.fileBytes, &c.trimmed, &c.ended} {
+	for _, number := range [...]*uint64{&c.Generation, &c.Numbered, &c.Flushing, &c.fileBytes, &c.Trimmed, &c.Ended} {
 		wire.Uint(codec, number)
 	}
-	codec.Bool(&c.filesHaveTrims)
-	c.shelved.Fields(codec)
+	codec.Bool(&c.FilesHaveTrims)
+	c.Shelved.Fields(codec)
 	c.Runs.Fields(codec)
-	wire.List(codec, &c.lost)
+	wire.List(codec, &c.Lost)
 	wire.Each(codec, &c.Retired, func(codec *wire.Codec, retired *RetiredFile) {
 		retired.File.Fields(codec)
 		wire.Uint(codec, &retired.In)

@@ -1,17 +1,18 @@
-package state
+package shelf
 
 import (
 	"math"
 
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/state/clients"
+	"tideline/internal/core/state/parts"
 	"tideline/internal/core/state/producers"
 	"tideline/internal/core/state/quota"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
 
-// maxStretches bounds the stretches of sweepRows that one sweep looks at.
+// maxStretches bounds the stretches of parts.SweepRows that one sweep looks at.
 const maxStretches = 128
 
 // producersPerClient is how many rows of producers are kept for each issued client ID that may be.
@@ -25,49 +26,49 @@ const producersPerClient = 4
 // refuse the next one.
 //
 // All of that holds only for a user who has no room on the shelf. Otherwise the row goes there instead, unless it is an ID that has long been idle.
-// An idempotency key never goes early, since its retry would be saved again. See refuseUnkeepable.
-func (p *Planner) Expiries(maxBytes int) (commands []wire.Command) {
-	shelf := p.Cold().beginShelving(maxBytes)
+// An idempotency key never goes early, since its retry would be saved again. See RefuseUnkeepable.
+func (p *Plan) Expiries(maxBytes int) (commands []wire.Command) {
+	shelf := p.beginShelving(maxBytes)
 	plan := func(command wire.Command) (more bool) {
 		commands = append(commands, command)
 		shelf.bytesLeft -= wire.EstimateSize(command)
 		return shelf.bytesLeft > 0
 	}
 	shelve := func(add func(string), name string) (more bool) {
-		if !shelf.isCrowded() {
+		if !shelf.log.IsCrowded() {
 			add(name)
 		}
 		return shelf.bytesLeft > 0
 	}
-	if bound := p.producers.DueBound(); bound != nil {
+	if bound := p.Producers.DueBound(); bound != nil {
 		plan(bound) // It goes first, so that what this version forgets does not count as inherited.
 	}
-	clientRule := p.expiryRule(quota.IssuedCount, p.limits.IssuedClients)
-	sweep(&p.state.Clients.Rows, &p.clientCursor, clientRule, expirable[clients.Row]{
+	clientRule := p.expiryRule(quota.IssuedCount, p.Limits.IssuedClients)
+	sweep(&p.shelf.Clients.Rows, &p.clientCursor, clientRule, expirable[clients.Row]{
 		describe: func(c *table.Row[clients.Row]) (quota.AccountID, int64, bool) {
 			mustStay := wire.IsIdempotencyID(c.Name) && c.Value.UsedAt >= clientRule.idleBefore && !shelf.hasShelfForID(c.Name, c.Value.Account)
 			return c.Value.Account, c.Value.UsedAt, wire.IsIssued(c.Name) && !mustStay
 		},
 		inUse: shelf.isClientInUse,
 		expire: func(id string) bool {
-			if row := p.state.Clients.Rows.Get(id); row.UsedAt >= clientRule.idleBefore && shelf.hasShelfForID(id, row.Account) {
+			if row := p.shelf.Clients.Rows.Get(id); row.UsedAt >= clientRule.idleBefore && shelf.hasShelfForID(id, row.Account) {
 				return shelve(shelf.addClient, id)
 			}
 			return plan(shelf.expireClient(id))
 		},
 	})
-	producerRule := p.expiryRule(quota.ProducerCount, producersPerClient*p.limits.IssuedClients)
-	sweep(&p.state.Producers.Rows, &p.producerCursor, producerRule, expirable[producers.Row]{
+	producerRule := p.expiryRule(quota.ProducerCount, producersPerClient*p.Limits.IssuedClients)
+	sweep(&p.shelf.Producers.Rows, &p.producerCursor, producerRule, expirable[producers.Row]{
 		describe: func(sender *table.Row[producers.Row]) (quota.AccountID, int64, bool) {
 			return sender.Value.Account, sender.Value.UsedAt, sender.Name != ""
 		},
 		inUse: shelf.isProducerInUse,
 		expire: func(key string) bool {
 			var row producers.Row
-			if p.state.Producers.Read(table.KeyOf(key), &row); shelf.hasShelfFor(row.Account) {
+			if p.shelf.Producers.Read(table.KeyOf(key), &row); shelf.hasShelfFor(row.Account) {
 				return shelve(shelf.addProducer, key)
 			}
-			return plan(p.producers.Forget(key, &row))
+			return plan(p.Producers.Forget(key, &row))
 		},
 	})
 	if len(shelf.command.Rows) > 0 {
@@ -76,46 +77,46 @@ func (p *Planner) Expiries(maxBytes int) (commands []wire.Command) {
 	return commands
 }
 
-func (c ColdPlan) expireClient(id string) wire.Command {
-	c.board.Trace(notice.ClientExpired)
+func (p *Plan) expireClient(id string) wire.Command {
+	p.Board.Trace(notice.ClientExpired)
 	command := &wire.RetireClient{Client: id}
-	c.clients.Retire(command)
+	p.Clients.Retire(command)
 	return command
 }
 
-// refuseUnkeepable refuses a new row of a kind that must last its time, once those that the shelf has no room for take half of its user's
+// RefuseUnkeepable refuses a new row of a kind that must last its time, once those that the shelf has no room for take half of its user's
 // memory or IDs. The other half is for the user's other work. Rows that have yet to go to the shelf count against its room.
-func (c ColdPlan) refuseUnkeepable(kind, user string, shelfRoom func(quota.AccountID) int64) *wire.Result {
-	account, exists := c.state.accounts.ByUser[user]
-	if !exists || !c.budget.UnderPressure(user) {
+func (p *Plan) RefuseUnkeepable(kind, user string, shelfRoom func(quota.AccountID) int64) *wire.Result {
+	account, exists := p.shelf.Accounts.ByUser[user]
+	if !exists || !p.Budget.UnderPressure(user) {
 		return nil
 	}
-	if room := shelfRoom(account); room > 0 && c.budget.UsedBy(user)[quota.ExpirableBytes]-room <= c.budget.StateBytesLeft(user)+room {
+	if room := shelfRoom(account); room > 0 && p.Budget.UsedBy(user)[quota.ExpirableBytes]-room <= p.Budget.StateBytesLeft(user)+room {
 		return nil
 	}
-	c.awaitExpiry()
+	p.AwaitExpiry()
 	return new(wire.Refusal(wire.OverQuota, "%s has all the %s that its quotas let the log remember: use fewer, wait for some to expire, "+
 		"or ask the operator to raise quotas.state_mb, client_ids or total_stream_mb", quota.DescribeUser(user), kind))
 }
 
-func (c ColdPlan) refuseNewKey(id, user string) *wire.Result {
+func (p *Plan) RefuseNewKey(id, user string) *wire.Result {
 	if !wire.IsIdempotencyID(id) {
 		return nil
 	}
-	return c.refuseUnkeepable("idempotency keys", user, func(account quota.AccountID) int64 { return c.shelfRoomForID(id, account) })
+	return p.RefuseUnkeepable("idempotency keys", user, func(account quota.AccountID) int64 { return p.shelfRoomForID(id, account) })
 }
 
-func (c ColdPlan) awaitExpiry() {
-	c.awaitedAge = c.state.clock.Age + c.limits.ClientIdleMillis/PressedIdleDivisor + 1
+func (p *Plan) AwaitExpiry() {
+	p.awaitedAge = p.shelf.Clock.Age + p.Limits.ClientIdleMillis/parts.PressedIdleDivisor + 1
 }
 
 // NeedsTime reports whether a user was refused for the sake of rows that are too young to expire. Only frames age the log, so
 // the leader must then write empty ones if it has no others. Otherwise that user could be refused for ever.
-func (p *Planner) NeedsTime() bool { return p.state.clock.Age < p.awaitedAge }
+func (p *Plan) NeedsTime() bool { return p.shelf.Clock.Age < p.awaitedAge }
 
 // NoteShedding keeps the rows in memory from idling out for one idle time. A write that is shed never reaches the log, so its
 // sender may look idle while it is trying. Rows still go early, which bounds their number.
-func NoteShedding(p *Planner) { p.sparedUntil = p.state.clock.Age + p.limits.ClientIdleMillis + 1 }
+func (p *Plan) NoteShedding() { p.sparedUntil = p.shelf.Clock.Age + p.Limits.ClientIdleMillis + 1 }
 
 // expiryRule says which rows of a table may expire now. Its times are ages of the log.
 type expiryRule struct {
@@ -131,11 +132,11 @@ type userPressure struct {
 	aboveAverage bool
 }
 
-func (p *Planner) expiryRule(counted quota.Resource, limit int) expiryRule {
-	accounts, now := &p.state.accounts, p.state.clock.Age
+func (p *Plan) expiryRule(counted quota.Resource, limit int) expiryRule {
+	accounts, now := p.shelf.Accounts, p.shelf.Clock.Age
 	rule := expiryRule{
-		idleBefore:    now - p.limits.ClientIdleMillis,
-		pressedBefore: now - p.limits.ClientIdleMillis/PressedIdleDivisor,
+		idleBefore:    now - p.Limits.ClientIdleMillis,
+		pressedBefore: now - p.Limits.ClientIdleMillis/parts.PressedIdleDivisor,
 		excess:        int(accounts.Total[counted]) - limit,
 		users:         make([]userPressure, len(accounts.List)),
 	}
@@ -154,7 +155,7 @@ func (p *Planner) expiryRule(counted quota.Resource, limit int) expiryRule {
 		if held == 0 {
 			continue
 		}
-		rule.users[id] = userPressure{shortOfQuota: p.budget.UnderPressure(account.User), aboveAverage: held*holders >= accounts.Total[counted]}
+		rule.users[id] = userPressure{shortOfQuota: p.Budget.UnderPressure(account.User), aboveAverage: held*holders >= accounts.Total[counted]}
 		if rule.users[id].shortOfQuota {
 			rule.stretches = maxStretches
 		}
@@ -183,7 +184,7 @@ func sweep[T any](rows *table.Table[T], cursor *int, rule expiryRule, kind expir
 			account quota.AccountID
 			usedAt  int64
 		}
-		for range min(rows.Slots(), sweepRows) {
+		for range min(rows.Slots(), parts.SweepRows) {
 			*cursor = (*cursor + 1) % rows.Slots()
 			candidate := rows.At(*cursor)
 			name := candidate.Name
@@ -216,17 +217,17 @@ func sweep[T any](rows *table.Table[T], cursor *int, rule expiryRule, kind expir
 
 // ExpireTxns plans the shelving of idle IDs, up to about maxBytes of commands. Only an ID's row knows how its last transaction ended
 // and who is fenced, so it is forgotten only if the shelf has no room, and never before its week is over.
-func (c ColdPlan) ExpireTxns(maxBytes int) (commands []wire.Command) {
-	shelf := c.beginShelving(maxBytes)
-	for key, row := range c.Txns().Idle() {
+func (p *Plan) ExpireTxns(maxBytes int) (commands []wire.Command) {
+	shelf := p.beginShelving(maxBytes)
+	for key, row := range p.Txns.Idle() {
 		switch {
-		case c.moving[txnShelf+key]:
+		case p.moving[txnPrefix+key]:
 		case !shelf.hasShelfFor(row.Account) || !row.FitsShelf():
-			if c.Txns().HasHadItsTime(row) {
-				commands = append(commands, c.Txns().PlanChore(key, c.state.accounts.User(row.Account), wire.ForgetTxn, &shelf.bytesLeft))
+			if p.Txns.HasHadItsTime(row) {
+				commands = append(commands, p.Txns.PlanChore(key, p.shelf.Accounts.User(row.Account), wire.ForgetTxn, &shelf.bytesLeft))
 			}
-		case !shelf.isCrowded():
-			shelf.add(txnShelf+key, row.Account, row)
+		case !shelf.log.IsCrowded():
+			shelf.add(txnPrefix+key, row.Account, row)
 		}
 		if shelf.bytesLeft <= 0 {
 			break
