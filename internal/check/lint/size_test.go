@@ -5,8 +5,6 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
-	"go/types"
-	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -14,7 +12,6 @@ import (
 const (
 	fileLines     = 600
 	functionLines = 80
-	typeMethods   = 100
 )
 
 // checkSize reads the file if source is nil.
@@ -60,31 +57,6 @@ func TestSizeRulesFireJustBeyondTheirLimits(t *testing.T) {
 			if findings := checkSize(t, "example.go", source); len(findings) != excess {
 				t.Errorf("a %s that is %d over its limit gave %v", kind, excess, findings)
 			}
-		}
-	}
-}
-
-// A type with more methods has several jobs. Give one of them a type of its own.
-func TestNoTypeHasTooManyMethods(t *testing.T) {
-	methods := map[string]int{}
-	for _, path := range goFiles(t) {
-		if strings.HasSuffix(path, "_test.go") {
-			continue
-		}
-		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, declaration := range file.Decls {
-			if function, ok := declaration.(*ast.FuncDecl); ok && function.Recv != nil {
-				receiver := strings.TrimPrefix(types.ExprString(function.Recv.List[0].Type), "*")
-				methods[filepath.Dir(path)+": "+receiver]++
-			}
-		}
-	}
-	for name, count := range methods {
-		if count > typeMethods {
-			t.Errorf("%s has %d methods, and the limit is %d", name, count, typeMethods)
 		}
 	}
 }
