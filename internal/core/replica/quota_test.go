@@ -15,8 +15,42 @@ import (
 // Only frames age the log, and a refusal makes none.
 func TestDeadIDsMakeWayInALogThatNobodyElseWritesTo(t *testing.T) {
 	t.Parallel()
-	const quota, pressedIdle = 3, 2 * time.Second
-	var c lockstep.Cluster
+	const pressedIdle = 2 * time.Second
+	c, openAfter := newOverItsQuotaOfIDs(t, pressedIdle)
+	openAfter(pressedIdle/2, wire.OverQuota)
+	openAfter(2*pressedIdle, wire.OK)
+
+	check(t, c.Wait(2*pressedIdle))
+	end := c.Members[0].Status().Commit
+	check(t, c.Wait(2*pressedIdle))
+	if now := c.Members[0].Status().Commit; now != end {
+		t.Errorf("with nobody waiting, the log grew from %v to %v", end, now)
+	}
+}
+
+func TestAQuietLogAgesInFewFrames(t *testing.T) {
+	t.Parallel()
+	const pressedIdle = time.Minute
+	for _, appends := range []int{0, 65} { // The second never leaves a silence that is worth a frame.
+		c, openAfter := newOverItsQuotaOfIDs(t, pressedIdle)
+		before := c.Members[0].Status().Commit
+		for second := range 65 {
+			if check(t, c.Wait(time.Second)); second < appends {
+				_, err := c.Write(lockstep.Append("", 0, "s", nil))
+				check(t, err)
+			}
+		}
+		openAfter(10*time.Second, wire.OK)
+		if frames := int(c.Members[0].Status().Commit-before)/wire.BlockBytes - appends; frames > 50 {
+			t.Errorf("beside %d appends one refusal cost %d frames", appends, frames)
+		}
+	}
+}
+
+// newOverItsQuotaOfIDs has just refused one.
+func newOverItsQuotaOfIDs(t *testing.T, pressedIdle time.Duration) (*lockstep.Cluster, func(wait time.Duration, want wire.Code)) {
+	const quota = 3
+	c := new(lockstep.Cluster)
 	for id := range wire.NodeID(3) {
 		devices, config := store.Devices{Disk: disk.New(uint64(id))}, configFor(id+1)
 		config.Quotas.Default.ClientIDs, config.Timing.ClientIdle = quota, state.PressedIdleDivisor*pressedIdle
@@ -37,13 +71,5 @@ func TestDeadIDsMakeWayInALogThatNobodyElseWritesTo(t *testing.T) {
 		openAfter(0, wire.OK)
 	}
 	openAfter(0, wire.OverQuota)
-	openAfter(pressedIdle/2, wire.OverQuota)
-	openAfter(2*pressedIdle, wire.OK)
-
-	check(t, c.Wait(2*pressedIdle))
-	end := c.Members[0].Status().Commit
-	check(t, c.Wait(2*pressedIdle))
-	if now := c.Members[0].Status().Commit; now != end {
-		t.Errorf("with nobody waiting, the log grew from %v to %v", end, now)
-	}
+	return c, openAfter
 }

@@ -45,7 +45,7 @@ type writes struct {
 	reofferAt time.Duration // If not 0, when to make a piece again that was refused.
 	choresAt  time.Duration
 	choredAt  time.Duration // When chores last had the state.
-	ageAt     time.Duration
+	ageing    ageing
 	readsSeen raft.ReadTicket
 }
 

@@ -234,6 +234,8 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 // applyUpkeep takes the commands about the archive and about what is kept.
 func (s *State) applyUpkeep(frame wire.Frame, command wire.Command) {
 	switch command := command.(type) {
+	case *wire.Silence:
+		s.clock.Pass(command.Millis)
 	case *wire.DoubtDates:
 		s.clock.Doubt(command.IsDoubted)
 	case *wire.Archived:

@@ -118,7 +118,7 @@ func everyCommand() []Command {
 		filled(new(SetFormat)), filled(new(Releases)),
 		filled(new(Trim)), filled(new(Milestone)), filled(new(SetTopic)), filled(new(ChangeGroup)), new(BoundForgotten),
 		filled(new(TurnRows)), filled(new(AdoptRows)), filled(new(MergeRuns)), filled(new(LoadRows)), filled(new(ExpireStreams)),
-		filled(new(ShelveRows)), filled(new(Receipt)), filled(new(Precedent)), filled(new(DoubtDates)), filled(new(ChangeUsers)),
+		filled(new(ShelveRows)), filled(new(Receipt)), filled(new(Precedent)), filled(new(DoubtDates)), filled(new(Silence)), filled(new(ChangeUsers)),
 		filled(new(ChangeCursors)), filled(&ChangeGroup{Txn: filled(new(GroupTxn))}),
 		filled(&Append{Rider: filled(&Rider{Txn: filled(new(TxnRider))})}),
 		&ChangeTxn{Action: StageTxn, Name: "t", Streams: []string{"s"}, Staged: *filled(new(StagedBatch))},

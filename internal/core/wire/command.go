@@ -126,6 +126,8 @@ func newRemovalCommand(tag uint8) Command {
 		return &Milestone{v1: true}
 	case tagPrecedent:
 		return new(Precedent)
+	case tagSilence:
+		return new(Silence)
 	case tagDoubtDates:
 		return new(DoubtDates)
 	case tagTrim:

@@ -25,7 +25,7 @@ type Clients struct {
 	producersCrowdedUntil wire.Position
 
 	// elapsed is the time that the log can vouch for, in milliseconds. A leap between two frames' dates is not time.
-	elapsed, lastDate int64
+	elapsed, lastDate, lastLeap int64
 	// bornAt is the latest date for the log's start that any append's frame has implied.
 	bornAt int64
 	// The present, as the log had it without doubted dates at the last milestone, and that one's uptime.
@@ -47,7 +47,13 @@ func (cs *Clients) age(frame *sealed) {
 	if len(cs.producers) > producersPerClient*cs.rules.IssuedClients {
 		cs.producersCrowdedUntil = frame.End()
 	}
+	cs.lastLeap = frame.Time() - cs.lastDate
 	cs.elapsed, cs.lastDate = cs.elapsed+min(max(frame.Time()-cs.lastDate, 0), longestStep), frame.Time()
+}
+
+// passSilence counts the rest of the last leap, as far as the steady clock agrees.
+func (cs *Clients) passSilence(millis int64) {
+	cs.elapsed += max(min(millis, cs.lastLeap)-longestStep, 0)
 }
 
 // passMilestone sees that the log's present has gone on by as much as its uptime.

@@ -129,6 +129,8 @@ func (l *Ledger) apply(frame *sealed) {
 			l.changeCursors(command, index, frame)
 		case *wire.Milestone:
 			l.Clients.passMilestone(command.Uptime)
+		case *wire.Silence:
+			l.Clients.passSilence(command.Millis)
 		case *wire.DoubtDates:
 			l.Clients.doubtDates(command.IsDoubted)
 		case *wire.ForgetProducer:

@@ -12,6 +12,7 @@ const LongestTick = 100
 type Clock struct {
 	Age  int64 // Milliseconds.
 	Date int64 // Of the last frame.
+	gap  int64 // From the date before that. It serves only that frame, so it is not saved.
 	// birth is the latest date that any leader's clock has implied for age 0. So birth+age is an estimate of the
 	// present that a leader whose clock is behind cannot pull back.
 	birth int64
@@ -45,7 +46,12 @@ func (c *Clock) Doubt(isDoubted bool) {
 }
 
 func (c *Clock) Tick(date int64) {
-	c.Age, c.Date = c.Age+min(max(date-c.Date, 0), LongestTick), date
+	c.Age, c.Date, c.gap = c.Age+min(max(date-c.Date, 0), LongestTick), date, date-c.Date
+}
+
+// Pass follows the Tick of a frame that has a wire.Silence. Neither of the leader's clocks can make the age leap by itself.
+func (c *Clock) Pass(silentMillis int64) {
+	c.Age += max(min(silentMillis, c.gap)-LongestTick, 0)
 }
 
 // SearchTime is the time by which a search of the whole log finds a batch. The index holds the latest time so far, so one

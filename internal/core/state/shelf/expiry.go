@@ -111,7 +111,7 @@ func (p *Plan) AwaitExpiry() {
 }
 
 // NeedsTime reports whether a user was refused for the sake of rows that are too young to expire. Only frames age the log, so
-// the leader must then write empty ones if it has no others. Otherwise that user could be refused for ever.
+// the leader must then log its silences. Otherwise that user could be refused for ever.
 func (p *Plan) NeedsTime() bool { return p.shelf.Clock.Age < p.awaitedAge }
 
 // NoteShedding keeps the rows in memory from idling out for one idle time. A write that is shed never reaches the log, so its

@@ -121,7 +121,7 @@ func hasChange(frame wire.Frame) (found bool) {
 		switch command.(type) {
 		case *wire.Membership, *wire.Runs, *wire.Disks, *wire.Unconfirmed, *wire.DealShards, *wire.Consent, *wire.ArchiveTerms,
 			*wire.AdoptArchive, *wire.Archived, *wire.ArchivedSegment, *wire.Rehash, *wire.Scrub, *wire.Deleted,
-			*wire.Milestone, *wire.DoubtDates, *wire.IndexBlock:
+			*wire.Milestone, *wire.DoubtDates, *wire.Silence, *wire.IndexBlock:
 		default:
 			found = true
 		}
