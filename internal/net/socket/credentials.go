@@ -35,6 +35,7 @@ func (c Credentials) Over(dial Dialer) Dialer {
 	if c.TLS == nil {
 		return dial
 	}
+	sessions := tls.NewLRUClientSessionCache(mostSessions)
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		var login wire.Message
 		if c.User != "" {
@@ -59,6 +60,9 @@ func (c Credentials) Over(dial Dialer) Dialer {
 		settings := c.TLS.Clone()
 		if settings.ServerName == "" {
 			settings.ServerName, _, _ = net.SplitHostPort(address)
+		}
+		if settings.ClientSessionCache == nil { // To resume spares the node a signature, and the client two checks of one.
+			settings.ClientSessionCache = sessionsAt{sessions, address}
 		}
 		settings.DynamicRecordSizingDisabled = true // A message is of no use until all of it has arrived.
 		secured := tls.Client(&Cork{Conn: connection}, settings)

@@ -11,11 +11,13 @@ import (
 )
 
 // When thousands of clients connect at once, the goroutines of open connections would wait for a processor behind all of their
-// h.line. So a handshake begins only while few are at work. One that has begun never waits again, and the newest begins first.
+// handshakes. So a handshake begins only while few are at work. One that has begun never waits again, and the newest begins first.
 // In any other order all of a long line run out of time together, and their work is wasted. See journal/measurements/headroom.md.
 var (
 	accepting = handshakeLine{mostWorking: max(2, runtime.GOMAXPROCS(0)/6)}
-	dialling  = handshakeLine{mostWorking: max(4, runtime.GOMAXPROCS(0)/2)} // A client's part takes three times as long.
+	// HTTP has a line of its own. A balancer's probe that waited behind the clients of the other doors would have it cut them all off.
+	acceptingHTTP = handshakeLine{mostWorking: max(2, runtime.GOMAXPROCS(0)/12)}
+	dialling      = handshakeLine{mostWorking: max(4, runtime.GOMAXPROCS(0)/2)} // A client's part takes three times as long.
 )
 
 type handshakeLine struct {
@@ -100,10 +102,56 @@ func (h *handshake) run(secured *tls.Conn) error {
 
 // AcceptHandshake does a server's side of TLS's handshake, if the connection has TLS. There must be a Cork beneath that.
 func AcceptHandshake(ctx context.Context, connection net.Conn) error {
+	return accepting.accept(ctx, connection)
+}
+
+func (l *handshakeLine) accept(ctx context.Context, connection net.Conn) error {
 	if secured, hasTLS := connection.(*tls.Conn); hasTLS {
-		return (&handshake{line: &accepting, ctx: ctx}).run(secured)
+		return (&handshake{line: l, ctx: ctx}).run(secured)
 	}
 	return nil
+}
+
+// ForHTTP is a listener whose connections have had their handshakes, since net/http would run any number at once. One whose
+// handshake failed is passed on too, and gives the same error again. The context of each must end when it is closed.
+func ForHTTP(listener net.Listener, contextOf func(net.Conn) context.Context) net.Listener {
+	l := &shakenListener{Listener: listener, ready: make(chan net.Conn), ended: make(chan struct{})}
+	go func() {
+		defer close(l.ended)
+		for {
+			connection, err := listener.Accept()
+			if l.err = err; err != nil {
+				return
+			}
+			go l.shake(contextOf(connection), connection)
+		}
+	}()
+	return l
+}
+
+type shakenListener struct {
+	net.Listener
+	ready chan net.Conn
+	ended chan struct{}
+	err   error // Why it has ended.
+}
+
+func (l *shakenListener) shake(ctx context.Context, connection net.Conn) {
+	_ = acceptingHTTP.accept(ctx, connection)
+	select {
+	case l.ready <- connection:
+	case <-l.ended:
+		connection.Close()
+	}
+}
+
+func (l *shakenListener) Accept() (net.Conn, error) {
+	select {
+	case connection := <-l.ready:
+		return connection, nil
+	case <-l.ended:
+		return nil, l.err
+	}
 }
 
 // Read implements net.Conn.

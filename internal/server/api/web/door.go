@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"tideline/internal/core/wire"
+	"tideline/internal/net/gate"
 	"tideline/internal/net/socket"
 	"tideline/internal/server/monitor"
 	"tideline/internal/server/security"
@@ -138,7 +139,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) {
 		IdleTimeout:       options.Idle,
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	server.Serve(socket.Persistent(listener, options.Log))
+	server.Serve(socket.ForHTTP(socket.Persistent(listener, options.Log), gate.Context))
 }
 
 // NewHandler is the door without a server or a gate before it. It cannot have security.
