@@ -1760,5 +1760,5 @@ that refusal. It still fills the disks, writes until it is refused, and requires
 
 ## Packs of no bytes
 
-Plans without trims had `pack-bytes` and `cleaner-keys` of 0, since their cleaner never ran. Full disks now set it going at once, and it divided by that. Drawn plans now draw both,
-and the saved plans that fill a disk have the defaults. No step or expectation changed. Not yet checked by anyone else.
+Plans without trims had `pack-bytes` and `cleaner-keys` of 0, since their cleaner never ran. Full disks now set it going at once, and it divided by that. Drawn plans,
+and the saved ones that fill a disk, now have the defaults. No step or expectation changed. Not yet checked by anyone else.

@@ -51,9 +51,15 @@ func (cs *Clients) age(frame *sealed) {
 	cs.elapsed, cs.lastDate = cs.elapsed+min(max(frame.Time()-cs.lastDate, 0), longestStep), frame.Time()
 }
 
-// passSilence counts the rest of the last leap, as far as the steady clock agrees.
-func (cs *Clients) passSilence(millis int64) {
-	cs.elapsed += max(min(millis, cs.lastLeap)-longestStep, 0)
+func (cs *Clients) followTime(command wire.Command) {
+	switch command := command.(type) {
+	case *wire.Milestone:
+		cs.passMilestone(command.Uptime)
+	case *wire.Silence: // The rest of the last leap counts, as far as the steady clock agrees.
+		cs.elapsed += max(min(command.Millis, cs.lastLeap)-longestStep, 0)
+	case *wire.DoubtDates:
+		cs.doubtDates(command.IsDoubted)
+	}
 }
 
 // passMilestone sees that the log's present has gone on by as much as its uptime.

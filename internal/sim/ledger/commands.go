@@ -127,12 +127,8 @@ func (l *Ledger) apply(frame *sealed) {
 			changeUsers(l, command, frame)
 		case *wire.ChangeCursors:
 			l.changeCursors(command, index, frame)
-		case *wire.Milestone:
-			l.Clients.passMilestone(command.Uptime)
-		case *wire.Silence:
-			l.Clients.passSilence(command.Millis)
-		case *wire.DoubtDates:
-			l.Clients.doubtDates(command.IsDoubted)
+		case *wire.Milestone, *wire.Silence, *wire.DoubtDates:
+			l.Clients.followTime(command)
 		case *wire.ForgetProducer:
 			l.Clients.forget(*command, frame)
 		case *wire.SetTopic:

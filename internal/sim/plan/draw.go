@@ -179,13 +179,12 @@ func DrawWithKafka(seed uint64) *Plan {
 	p.Admins = chance.New(seed, "admins", 0).OneIn(3)
 	p.Workers = chance.New(seed, "workers", 0).OneIn(2)
 	p.Transactions = chance.New(seed, "transactions", 0).OneIn(2)
-	cleaning := chance.New(seed, "cleaning", 0)
 	if p.Trims {
 		p.misdateOne(trims)
+		cleaning := chance.New(seed, "cleaning", 0)
 		p.Replica.Timing.CleanPause = chance.Scale(cleaning, 200*time.Millisecond, 3*time.Second)
+		p.Replica.Limits.PackBytes, p.Replica.Limits.CleanerKeys = chance.Scale(cleaning, 512, 12<<10), chance.Scale(cleaning, 2, 64)
 	}
-	// Full disks set the cleaner going without its pause.
-	p.Replica.Limits.PackBytes, p.Replica.Limits.CleanerKeys = chance.Scale(cleaning, 512, 12<<10), chance.Scale(cleaning, 2, 64)
 	return p
 }
 
@@ -273,6 +272,7 @@ func drawSettings(seed uint64) Settings {
 func drawLimits(r *chance.Stream) replica.Limits {
 	const block = wire.BlockBytes
 	limits := replica.Limits{
+		PackBytes: 8 << 10, CleanerKeys: 64, // Even without trims, full disks can set the cleaner going.
 		WholeTxnBytes:    wholeTxnBytes,
 		SegmentBytes:     block * chance.Scale(r, 4, 256),
 		FrameBytes:       chance.Scale(r, 256, 4*block),
