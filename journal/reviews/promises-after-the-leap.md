@@ -50,6 +50,10 @@ The earlier break of P5 in `signatures`, seed 950498, came before any fault, amo
 | access-3 | `TestAnAppendJustBehindItsUsersRemovalIsRefused` |
 | adopter-7 | `TestANewRelayWritesOverNoOtherNodesFiles` |
 
+**Run again on 2027-01-10,** at 4be0def7 and just after. Of the 79, 74 held, with access-1 and kinds-8 among them, and stress-1 showed its bug. kinds-2, access-2, access-3 and adopter-7 could not be staged, and their tests above exist.
+Eight needed a port first. `restore` now needs `--replace`, HTTP needs `until`, a revision, a cursor's generation and a move's selection, and one script looked for a member's ID in a heartbeat's answer that no longer repeats it.
+Each keeps its trigger and its verdict. The ports have not been reviewed.
+
 ## Later runs, with the load average near 700
 
 `seeds` held under seed 553090. `uploads` (553090) and `renumbering` (673918) broke only P5, by pauses of about 6 s, while the recorder stalled too. `uploads` did not reach its restore.
