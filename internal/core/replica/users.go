@@ -69,13 +69,10 @@ type heldAnswer struct {
 
 const longestNoteWait = 2 * time.Second
 
-// holdsAnswer reports whether it has taken over the answer to a write whose round has committed.
+// holdsAnswer reports whether it has taken over the answer to a write that is no plain append, and whose round has committed.
 func holdsAnswer(r *router, d *decided, result *wire.Result, committed wire.Position) bool {
-	if d.rare == nil || !r.config.HasArchive || result.Code != wire.OK {
-		return false
-	}
 	request, isUsers := d.whole(0).(*wire.UsersRequest)
-	if !isUsers || request.Change.Imports != 0 || request.Aspect == wire.Grants || request.Aspect == wire.UserQuotas {
+	if !isUsers || result.Code != wire.OK || request.Change.Imports != 0 || request.Aspect == wire.Grants || request.Aspect == wire.UserQuotas {
 		return false
 	}
 	r.writes.users.held = append(r.writes.users.held, heldAnswer{d.stretch, *result, committed, r.now + longestNoteWait})

@@ -63,10 +63,11 @@ func (r *router) takeWrite(s *session, w stretch) {
 		r.answer(w, *refusal)
 		return
 	}
-	if request, isAppend := w.whole(0).(*wire.AppendRequest); isAppend && request.ToTopic {
+	whole := w.whole(0)
+	if request, isAppend := whole.(*wire.AppendRequest); isAppend && request.ToTopic {
 		s.date(&request.RetryHints)
 		r.fillInSighting(s, request)
-	} else if change, isTopic := w.whole(0).(*wire.TopicRequest); isTopic && !change.Ticket.Shared {
+	} else if change, isTopic := whole.(*wire.TopicRequest); isTopic && !change.Ticket.Shared {
 		r.exposures.add(w.origin().connection, change)
 	}
 	r.admit(w, r.now-s.openedAt <= youngConnection)

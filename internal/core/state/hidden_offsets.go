@@ -48,9 +48,6 @@ func (h *hiddenOffsets) refuseRevival(p *Planner, batches []wire.StreamBatch) *w
 
 // refuseGrowth is the same for a request that would bring such a partition back.
 func (h *hiddenOffsets) refuseGrowth(p *Planner, request *wire.TopicRequest) *wire.Result {
-	if request.Action != wire.GrowTopic || h.isDone {
-		return nil
-	}
 	row, _, _ := p.topics.Row(request.Name)
 	return h.refuseRevival(p, []wire.StreamBatch{{Stream: wire.PartitionStream(request.Name, int(max(row.Partitions, 1)))}})
 }

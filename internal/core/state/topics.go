@@ -96,8 +96,10 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 	if request.Action == wire.TrimTopic {
 		return p.trimPartition(request, hasRoom)
 	}
-	if refusal := p.hiddenOffsets.refuseGrowth(p, request); refusal != nil {
-		return Decision{Result: *refusal}
+	if request.Action == wire.GrowTopic {
+		if refusal := p.hiddenOffsets.refuseGrowth(p, request); refusal != nil {
+			return Decision{Result: *refusal}
+		}
 	}
 	return p.Decide(request, 0, hasRoom)
 }
