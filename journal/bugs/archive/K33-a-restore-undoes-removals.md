@@ -75,6 +75,6 @@ That cure is built for users, which are the part that lets somebody in. They nee
 | Upload the open segment as far as it is committed | It would cover records too. But a seed's frames must be in a whole segment or on a survivor, and an erasure would have more objects to find. Not built. |
 
 A note with a bad signature is never used, even with `--trust-unsigned`, since it could name any password. Whoever can delete a note can still undo its changes, as with a segment.
-The separate allowance of seals for revocations has gone. Each change costs one upload of the table, which is 8 MiB at most. It was not timed on real processes.
+The separate allowance of seals for revocations has gone. Each change costs one upload of the table, which is 8 MiB at most. On three secured replicas with a directory for an archive, a user was removed after 29 other changes, and all were killed at once. The restored cluster had that user before this change, and not after it. The wait was lost in the noise of a crowded machine, and was not timed on S3.
 
 **Tests.** `TestARescueUndoesNoChangeOfUsersThatWasAnswered`, `TestARescueTakesNoForgedNoteOfUsers` and `TestAUserIsRemovedAtOnceWhileTheArchiveIsDown`. Each of the simulator's rescues checks the new cluster's users, and `rescue-undoes-a-revocation` is planted.

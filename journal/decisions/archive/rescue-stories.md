@@ -74,3 +74,9 @@ So fresh stories still find a fault in about one of 2,000.
 
 2027-01-09. 11350 more were told from 5100001 and 5200001, the first 3,100 at 3dabb3fc and the rest with the fixes of [K2](../../bugs/archive/K2-archived-frames-beyond-the-survivor.md), [K4](../../bugs/storage/K4-the-spare-checkpoint.md) and [W21a](../../bugs/archive/W21a-a-sound-segment-was-suspected.md), and
 [a narrower excuse](../../bugs/archive/L60-beneath-the-other-sides-page.md). One failed, 5204044, as it does at 3dabb3fc. It was another case of W21a, and is fixed. The stories damage both checkpoints or neither, so they never try a spare.
+
+2027-01-10. 1,500 more were told under the default, from 7100001, at 4be0def7. None lost anything, and one failed. In 7100416 the only survivor had been reverted with its memory, had frames in doubt beneath a snapshot,
+and lacked those that would link them to its checkpoint. There was no archive. The forced restart refused, since it could not show that the disk held one log. That is safe, but its advice, to use one source alone, cannot be followed there,
+and `--trust-unchecked` would keep the frames in doubt. It should offer to give them up. That is open.
+
+1,500 fresh seeds of `sim --rescues` had the same numbers, and no rescue failed. Seed 7100250 broke promise 5: with a bare majority of three on disks that were 22 ms slow, the follower found the leader too slow, and there was one needless election.
