@@ -7,7 +7,7 @@ import (
 	"tideline/internal/core/write/proxy"
 )
 
-// The leader publishes a large transaction by appends of its own (state/txn_pieces.go). They wait in their user's queue and for room
+// The leader publishes a large transaction by appends of its own (state/txns/pieces.go). They wait in their user's queue and for room
 // on the disks as any others do.
 
 // ownConnection stands for the replica itself as the sender of a write.

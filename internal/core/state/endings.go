@@ -31,7 +31,7 @@ func (c ColdPlan) mayHaveEnded() bool {
 	return c.state.Cold.Ended > 0 || len(c.trims)+len(c.expiring) > 0
 }
 
-// LifeOf is a known stream's, but for its start, once all that is planned has been applied.
+// lifeOf is a known stream's, but for its start, once all that is planned has been applied.
 func (c ColdPlan) lifeOf(k table.Key) streams.Life {
 	l, trim := c.state.Streams.LifeOf(k), c.trims[k.Name]
 	if l.Expired = l.Expired || c.expiring[k.Name]; !l.IsVacant() && trim == nil {

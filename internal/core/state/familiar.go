@@ -12,7 +12,7 @@ import (
 // familiar is the busy client IDs and streams against which nothing speaks. Their appends are decided without a look at the state,
 // which another thread may therefore have meanwhile (loan.go).
 //
-// It holds no number of its own, but points to where the planner keeps each (ahead.go). A name joins just after an append to it
+// It holds no number of its own, but points to where the planner keeps each (table.Ahead). A name joins just after an append to it
 // has been planned. From then on the planned number is never behind the applied one, so it is the whole truth.
 type familiar struct {
 	clients slotindex.Map[*wire.Sequence]

@@ -30,36 +30,37 @@ type Planner struct {
 	board  *notice.Board
 	floor  wire.Floor // It changes only in a term's first frame.
 
-	// What is planned and not yet applied.
-	entries wire.Index
-	offsets table.Ahead[index.Head, wire.Offset]
-	clients *clients.Plan
+	// What is planned and not yet applied. First the parts' plans: see parts.go.
+	clients   *clients.Plan
+	topics    topics.Plan
+	producers producers.Plan
+	groups    groups.Plan
+	cursors   cursors.Plan
+	txns      txns.Plan
 
-	topics     topics.Plan
-	trims      map[string]*wire.Trim // The latest of each stream.
-	deletions  map[string]*wire.Trim // The latest that has a Birth.
-	producers  producers.Plan
-	partitions *knownPartitions
-	erasures   plannedErasures
-	cursors    cursors.Plan
-	txns       txns.Plan
-	tickets    fences.Tickets
-	budget     quota.Budget
+	budget  quota.Budget
+	tickets fences.Tickets
+	shelf   shelf.Plan
+	blocks  blocks.Plan
 
+	// The streams.
+	entries   wire.Index
+	offsets   table.Ahead[index.Head, wire.Offset]
+	trims     map[string]*wire.Trim // The latest of each stream.
+	deletions map[string]*wire.Trim // The latest that has a Birth.
+	erasures  plannedErasures
+	plannedRows
+
+	// The usual append's shortcuts.
 	familiar     familiar
+	partitions   *knownPartitions
 	order        openOrder
 	spareOffsets []wire.Offset
 	spareOrders  []wire.Order
 
-	groups      groups.Plan
-	hasOutset   bool // FirstOutset has planned one.
-	doubtsDates bool // As of what is planned.
-
+	hasOutset     bool // FirstOutset has planned one.
+	doubtsDates   bool // As of what is planned.
 	hiddenOffsets hiddenOffsets
-
-	blocks blocks.Plan
-	plannedRows
-	shelf shelf.Plan
 }
 
 // PlanLimits say what a planner refuses, and when it does its housekeeping.
@@ -230,6 +231,21 @@ func (p *Planner) place(part wire.StreamBatch, stream table.Spot[index.Head, wir
 func (p *Planner) Settle(command wire.Command) {
 	p.budget.Settle(command)
 	p.familiar.settle(command)
+	switch command := command.(type) {
+	// These come with each append, or with each topic of a call in bulk. So they go only to the plans that they concern.
+	case *wire.Order, *wire.Append:
+		p.producers.Settle(command)
+	case *wire.IndexBlock:
+		p.blocks.Settle(command.Stream)
+	case *wire.SetTopic:
+		p.topics.Settle(command)
+	case *wire.Receipt, *wire.Precedent:
+	default:
+		p.settleRare(command)
+	}
+}
+
+func (p *Planner) settleRare(command wire.Command) {
 	for _, plan := range p.plans() {
 		plan.Settle(command)
 	}
@@ -245,8 +261,6 @@ func (p *Planner) Settle(command wire.Command) {
 		if p.deletions[command.Stream] == command {
 			delete(p.deletions, command.Stream)
 		}
-	case *wire.IndexBlock:
-		p.blocks.Settle(command.Stream)
 	}
 }
 

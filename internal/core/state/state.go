@@ -4,11 +4,14 @@
 // [State] changes only by applying committed frames, so it never has to undo anything. A leader decides new writes
 // with a [Planner], which overlays the state with what the leader has proposed and is thrown away with its term.
 //
+// Each feature is a package below this one, with a table and a plan. Package parts says what they have in common, and
+// parts.go lists them. This package keeps only what spans several: the path of an append (planner.go, bundle.go, apply.go),
+// the ends of streams (trims.go, endings.go, erasures.go), and the snapshot. docs/architecture.md has the map.
+//
 // Every row is charged to a user, and the planner refuses what would pass a quota (package quota).
 //
 // Nothing that an append does may grow with the number of rows. So the tables keep their rows encoded, out of the
-// collector's sight, and a [Snapshot] shares them (package table). Idle rows expire by the log's clock (package logclock), and quiet streams'
-// move to files (generations.go).
+// collector's sight, and a [Snapshot] shares them (package table). Idle rows move to files, or expire (package shelf).
 package state
 
 import (

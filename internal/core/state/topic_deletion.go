@@ -7,8 +7,7 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// A topic's name can be used again, so its deletion visits every table that refers to it. Only producers' sequence numbers stay,
-// since they stop late retries.
+// A topic's name can be used again, so every part is told of its deletion.
 
 func endTopic(s *State, name string) {
 	for _, part := range s.parts() {

@@ -45,8 +45,8 @@ func (s *State) Topic(name string) wire.TopicView {
 }
 
 func (s *State) setTopic(command *wire.SetTopic) {
-	isMadeAgain := s.Topics.Has(command.Name) && topicOfRow(s, command.Name, s.Topics.Get(command.Name)).Partitions == 0
-	s.applyToParts(command, s.applying.frame)
+	isMadeAgain := s.Topics.Has(command.Name) && s.topic(command.Name).Partitions == 0
+	s.Topics.Apply(command, s.applying.frame)
 	stream := table.KeyOf(command.Name) // It gets a row, so that listing the streams finds an empty topic too.
 	if _, quiet := s.Streams.EditQuiet(stream, command.Owner); quiet == nil {
 		s.Streams.Edit(stream, command.Owner)
@@ -101,7 +101,8 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 			return Decision{Result: *refusal}
 		}
 	}
-	return p.Decide(request, 0, hasRoom)
+	decision, _ := p.topics.Decide(request, 0, hasRoom)
+	return decision
 }
 
 // Partitions is how many partitions a topic has, or 0 if there is no such topic.

@@ -21,7 +21,7 @@ func Charge(id string) quota.Usage {
 	return charge
 }
 
-// FieldsV2 decodes a row of version 2. Its digests covered the entries' times, so they cannot be compared with today's.
+// fieldsV2 decodes a row of version 2. Its digests covered the entries' times, so they cannot be compared with today's.
 func (cl *Row) fieldsV2(c *wire.Codec) {
 	cl.commonFields(c)
 	wire.Each(c, &cl.Results, func(c *wire.Codec, s *Saved) {

@@ -4,6 +4,8 @@
 // leader's view of that table, with what the leader has proposed, and is a [Plan]. Neither can import package state. What
 // one needs from there it lists in a small interface of its own, named Log.
 //
+// To add a command or a part, see CONTRIBUTING.md, and read package cursors first.
+//
 // The interfaces have no default methods on purpose. A part that has nothing to do at an event says so, and why.
 package parts
 
@@ -20,6 +22,7 @@ import (
 // nothing but its own rows, those of the parts that it imports, [Shared] and its arguments.
 type Part interface {
 	// Apply takes in a committed command, and passes over those of other parts. It cannot refuse: the plan has done that.
+	// It is given each command that package state has no case for. Appends are not among them.
 	Apply(command wire.Command, frame wire.Frame)
 
 	// Freeze takes a snapshot, in a time that does not grow with the rows.
@@ -65,7 +68,7 @@ type Shared struct {
 type Plan interface {
 	// Decide reports false for a request of another part. The time is the leader's own, and never reaches the log.
 	Decide(request wire.Write, now time.Duration, hasRoom bool) (decision Decision, isOwn bool)
-	// Settle forgets a planned command, of any part, once the state has applied it.
+	// Settle forgets a planned command once the state has applied it, and passes over those of other parts.
 	Settle(command wire.Command)
 	// TopicDeleted foresees Part.TopicDeleted, for a deletion that has just been planned.
 	TopicDeleted(topic string)

@@ -99,7 +99,7 @@ func (p *Row) Fields(c *wire.Codec) {
 	c.Skip(length)
 }
 
-// FieldsV3 decodes a row of versions 3 and 4.
+// fieldsV3 decodes a row of versions 3 and 4.
 func (p *Row) fieldsV3(c *wire.Codec) {
 	p.fieldsV2(c)
 	wire.Uint(c, &p.Account)
@@ -111,7 +111,7 @@ func (p *Row) fieldsV3(c *wire.Codec) {
 	c.Bool(&p.doubted)
 }
 
-// FieldsV2 codes each offset as its distance from the newer one.
+// fieldsV2 codes each offset as its distance from the newer one.
 func (p *Row) fieldsV2(c *wire.Codec) {
 	if c.Decoding() {
 		*p = Row{}

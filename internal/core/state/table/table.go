@@ -26,7 +26,7 @@ type Table[T any] struct {
 	slots  slotindex.Index
 	used   int // Slots ever given out.
 	free   []uint32
-	OnAdd  func(k Key, slot int) // May be nil. See ahead.follow.
+	OnAdd  func(k Key, slot int) // May be nil. See Ahead.Follow.
 
 	CacheRows int
 	cache     []*Row[T] // A ring, with nil where a row was removed.

@@ -134,7 +134,7 @@ func (p *Plan) decide(request *wire.TopicRequest, hasRoom bool) parts.Decision {
 	return parts.Decision{Command: command, Result: wire.Result{Sequence: wire.Sequence(topic.Birth)}}
 }
 
-// growthOf foresees what setTopic will charge for the topic's row, given that as row has it.
+// growthOf foresees what the table will charge for the topic's row, given that as Row has it.
 func growthOf(command *wire.SetTopic, old wire.Topic, oldUser string, exists bool) quota.Reservation {
 	growth := quota.Reservation{Command: command, User: command.Owner, Charge: charge(command.Name, command.Topic)}
 	if old.Partitions > 0 {

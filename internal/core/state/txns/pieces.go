@@ -14,7 +14,7 @@ import (
 // Until then it keeps out whatever could make the part that is published look like the whole: its own producer's next request, the
 // commit of a transaction that shares a partition or a group's offset, a roster that gives its input to another member, and the deletion
 // of its topics. So transactions still have one order, which is that of their decisions. They are published one at a time, and readers see
-// nothing of one until its last piece (txn_withheld.go).
+// nothing of one until its last piece (withheld.go).
 
 // piecesPerWhole is how many pieces are as large as a transaction that needs none.
 const piecesPerWhole = 16
