@@ -2,6 +2,8 @@
 
 2027-01-08
 
+The state has since been split into packages, and the lint counts more: see [parts-of-the-state.md](parts-of-the-state.md).
+
 **The problem.** `raft.Node` had 250 methods, the simulator's world 172, its ledger 144 and the feed 116. A reader could not tell which fields belonged to which concern.
 
 | option | verdict |
