@@ -72,6 +72,8 @@ func (r *router) changeMembers(request *wire.MemberRequest) state.Decision {
 		return refuse(wire.ConditionFailed, fmt.Sprintf("replica %d, whose copy was found sound, would not be a voter", request.Witness))
 	case add.ID == 0:
 		err = r.node.RemoveMember(request.Remove, request.MayFork, request.Call)
+	case r.formats.isFinalizing():
+		return refuse(wire.Busy, "an upgrade is being finalized")
 	case !add.HasAddresses():
 		return refuse(wire.Invalid, "a new member needs a native address and a peer address, each as host:port")
 	default:

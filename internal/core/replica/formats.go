@@ -17,15 +17,14 @@ var ErrOutdated = errors.New("the upgrade has been finalized, so this release ca
 // formats keeps a node to what the release before can read, until the log says that every node has left that. See wire.Format.
 type formats struct {
 	*parts
-	// heard is the latest that an admitted node has used. A gateway has no log to find it in, and another node's may be empty.
-	heard  wire.Format
-	warnAt time.Duration
+	// current is the cluster's format, by this node's log or an admitted peer's word. A gateway has no log, and another node's may be empty.
+	current wire.Format
+	// finalizedIn is the last term in which this leader has decided to raise that.
+	finalizedIn wire.Term
+	warnAt      time.Duration
 
 	releasesAt time.Duration // See releaseChores.
 }
-
-// current is the cluster's format, as far as this node knows.
-func (f *formats) current() wire.Format { return max(f.store.Manifest().Format, f.heard) }
 
 // follow takes in the format that the state has reached.
 func (f *formats) follow() error {
@@ -33,12 +32,17 @@ func (f *formats) follow() error {
 		return ErrOutdated
 	}
 	f.store.NoteFormat(f.state.Format())
+	f.current = max(f.current, f.store.Manifest().Format)
 	return nil
 }
 
 // understands reports whether to take an envelope. One in a format that this release no longer writes shows that the cluster is too old
 // to join, unless its sender has not been admitted. That may be a gateway or an empty node, which learns the format from the answer.
 func (f *formats) understands(envelope *wire.Envelope) bool {
+	return envelope.Format == f.current || f.understandsOther(envelope)
+}
+
+func (f *formats) understandsOther(envelope *wire.Envelope) bool {
 	newest := f.config.Release.Newest
 	if envelope.IsIn(wire.OldestFormat, newest) || envelope.Standing != wire.Proven && envelope.IsIn(wire.BaseFormat, newest) {
 		return true
@@ -55,31 +59,26 @@ func (f *formats) understands(envelope *wire.Envelope) bool {
 	return false
 }
 
-// hear takes no word from a node that has not been admitted, or from a relay that this node does not copy from.
+// hear is for an envelope in a later format than the current. It takes no word from a node that has not been admitted, or from a relay that this node does not copy from.
 func (f *formats) hear(envelope *wire.Envelope) {
-	if envelope.Format <= f.heard || envelope.Standing != wire.Proven || envelope.Founding.Contradicts(f.node.Founding()) {
+	if envelope.Standing != wire.Proven || envelope.Founding.Contradicts(f.node.Founding()) {
 		return
 	}
 	if uplink := f.node.Tree().Uplink(); !envelope.From.IsRelay() || uplink != nil && uplink.Source() == envelope.From {
-		f.heard = envelope.Format
+		f.current = envelope.Format
 	}
-}
-
-func (f *formats) stamp(envelope *wire.Envelope) {
-	envelope.Format = f.current()
-	assert.That(wire.FormatOf(envelope.Body) <= envelope.Format, "a body waits for its format")
 }
 
 // checkCommands stops a leader before it logs what would stop every node of the release before, for good.
 func (f *formats) checkCommands(commands []wire.Command) {
 	for _, command := range commands {
-		assert.That(wire.FormatOf(command) <= f.current(), "a command waits for its format")
+		assert.That(wire.FormatOf(command) <= f.current, "a command waits for its format")
 	}
 }
 
 // refusalOf is for the node that a client asks, since a leader of the release before could not parse the write.
 func (f *formats) refusalOf(write wire.Write) *wire.Result {
-	if needed := wire.FormatOf(write); needed > f.current() {
+	if needed := wire.FormatOf(write); needed > f.current {
 		return &wire.Result{Code: wire.Unsafe, Detail: fmt.Sprintf("that needs format %d: run 'tideline upgrade finalize' first", needed)}
 	}
 	return nil
@@ -111,5 +110,11 @@ func (f *formats) finalize(format wire.Format) state.Decision {
 	case !f.store.HasRoom(f.node.Log().Last().End):
 		return state.RefuseFull()
 	}
+	f.finalizedIn = f.node.Term()
 	return state.Decision{Command: &wire.SetFormat{Format: format}}
+}
+
+// isFinalizing holds back a new member, whose frame would go ahead of the round that finalizes without it.
+func (f *formats) isFinalizing() bool {
+	return f.finalizedIn == f.node.Term() && f.current < f.config.Release.Newest
 }

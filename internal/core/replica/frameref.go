@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"tideline/internal/core/base/assert"
 	"tideline/internal/core/wire"
 	"tideline/internal/core/write/frameref"
 )
@@ -64,7 +65,10 @@ func (r *Replica) emit() []*wire.Envelope {
 	clear(r.router.results.byProxy)
 	envelopes := r.node.Emit()
 	for _, envelope := range envelopes {
-		r.formats.stamp(envelope)
+		envelope.Format = r.formats.current
+		if gated, is := envelope.Body.(wire.Gated); is {
+			assert.That(gated.FirstFormat() <= envelope.Format, "a body waits for its format")
+		}
 		if r.copies.mayReferTo(envelope) {
 			r.compressor.Compress(envelope)
 		}

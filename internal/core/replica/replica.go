@@ -151,7 +151,9 @@ func (r *Replica) fromPeer(envelope *wire.Envelope) {
 		r.node.Receive(envelope) // Which only tells it to stop.
 		return
 	}
-	r.formats.hear(envelope)
+	if envelope.Format > r.formats.current {
+		r.formats.hear(envelope)
+	}
 	taken := r.intercept(envelope)
 	if !taken {
 		r.toRaft(envelope)
@@ -386,7 +388,7 @@ func (r *Replica) Describe(status *wire.Status) {
 		MissingBytes: r.upkeep.MissingBytes(), FirstLocal: r.store.Manifest().First, Archived: r.state.Archived,
 		Unfound: r.upkeep.Unfound(), Archive: r.upkeep.ArchiveStatus(), Erasures: upkeep.ErasureStatus(r.upkeep),
 		ErasureNumbers: r.state.ErasureNumbers, RelayDisks: r.node.Tree().Disks(), DiskCheck: upkeep.DiskCheck(r.upkeep),
-		RelayRoll: r.state.RelayRoll, Release: r.config.Release, Format: r.formats.current(),
+		RelayRoll: r.state.RelayRoll, Release: r.config.Release, Format: r.formats.current,
 		DiskFull: r.store.Full(), DiskRationed: r.diskShare.isRationed(), Formatting: r.store.Formatting(), Unconfirmed: r.state.Unconfirmed,
 		Room:               r.diskShare.outlook.Room(),
 		AnchorSharesDevice: r.config.AnchorSharesDevice,

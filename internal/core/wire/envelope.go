@@ -43,8 +43,7 @@ type Body interface {
 
 // IsIn reports whether the envelope's format lies in a range.
 func (e *Envelope) IsIn(oldest, newest Format) bool {
-	format := cmp.Or(e.Format, BaseFormat)
-	return oldest <= format && format <= newest
+	return oldest <= cmp.Or(e.Format, BaseFormat) && e.Format <= newest
 }
 
 // Lane is the connection that the envelope belongs on.

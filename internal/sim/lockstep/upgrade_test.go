@@ -41,6 +41,19 @@ func TestAnOldNodeInAFinalizedClusterIgnoresItsPeersOrStops(t *testing.T) {
 	}
 }
 
+func TestFoundersOfTwoReleasesBeginWithTheOlderFormat(t *testing.T) {
+	for old := range wire.NodeID(3) {
+		c := withRelay(t, wire.FirstRelay, func(config *replica.Config) {
+			if config.Node == old+1 {
+				config.Release.Newest = wire.OldestFormat
+			}
+		})
+		if status := c.Members[old].Status(); status.Entries != 1 || status.Format != wire.OldestFormat {
+			t.Errorf("the old founder has %d entries, in format %d", status.Entries, status.Format)
+		}
+	}
+}
+
 // laterWrite is one that the next format adds.
 type laterWrite struct{ *wire.ClientRequest }
 
