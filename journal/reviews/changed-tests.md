@@ -1762,3 +1762,8 @@ that refusal. It still fills the disks, writes until it is refused, and requires
 
 Plans without trims had `pack-bytes` and `cleaner-keys` of 0, since their cleaner never ran. Full disks now set it going at once, and it divided by that. Drawn plans,
 and the saved ones that fill a disk, now have the defaults. No step or expectation changed. Not yet checked by anyone else.
+
+## A lone append's budget, after formats
+
+Looser: it rose from 86,000 statements to 87,500. A lone append took 85,700 just before each envelope stated its format and each peer status its release, and 86,376 just after.
+That was then trimmed, but with the same morning's other changes it took 86,728. The budgets under load are as they were.

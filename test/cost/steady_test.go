@@ -24,7 +24,7 @@ type work struct{ statements, allocations, syncs float64 }
 var budgets = map[string]work{
 	"crowd": {statements: 9_900, allocations: 23.3, syncs: 0.2},
 	"small": {statements: 3_800, allocations: 3.3, syncs: 0.052},
-	"lone":  {statements: 86_000, allocations: 283, syncs: 16}, // A write and a seal for each replica.
+	"lone":  {statements: 87_500, allocations: 283, syncs: 16}, // A write and a seal for each replica.
 }
 
 func TestAnAppendTakesNoMoreWorkThanItDid(t *testing.T) {

@@ -2,6 +2,7 @@ package lockstep
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -51,6 +52,29 @@ func TestFoundersOfTwoReleasesBeginWithTheOlderFormat(t *testing.T) {
 		if status := c.Members[old].Status(); status.Entries != 1 || status.Format != wire.OldestFormat {
 			t.Errorf("the old founder has %d entries, in format %d", status.Entries, status.Format)
 		}
+	}
+}
+
+func TestNoMemberIsAddedAheadOfAFinalizingThatDidNotSeeIt(t *testing.T) {
+	c := withRelay(t, wire.FirstRelay, func(config *replica.Config) {
+		if config.Node == 3 {
+			config.Release.Newest = wire.OldestFormat
+		}
+	})
+	_, err := c.Write(&wire.HandoverRequest{To: 1})
+	require(t, errors.Join(err, c.Wait(time.Second)))
+	writeAndSpread(t, c, Append("", 0, "s", nil)) // Voters change only if those that remain have lately written.
+	require(t, c.Remove(3))
+	c.Members = slices.Delete(c.Members, 2, 3)
+	require(t, c.Wait(time.Second))
+	finalize := &wire.FinalizeRequest{Format: wire.NewestFormat}
+	c.Members[0].HoldsTickets = true
+	results, err := c.Write(finalize)
+	require(t, err)
+	finalize.Ticket = *results[0].Ticket
+	results, err = c.Write(finalize, &wire.MemberRequest{Add: wire.Member{ID: 4, Addr: "a", Peer: "p"}, MayFork: true})
+	if require(t, err); results[0].Code != wire.OK || results[1].Code != wire.Busy {
+		t.Errorf("the answers are %+v and %+v", results[0], results[1])
 	}
 }
 

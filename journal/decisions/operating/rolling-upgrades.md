@@ -49,3 +49,15 @@ It cannot see a change of meaning under the same bytes. That is left to the simu
 ## The simulator
 
 The old release is the same code, held to the older format. After each round it checks the envelopes, at each start the directory, and at each commit the commands.
+One drawn plan in five has it, and the scenario `rolling-upgrade` meets each refusal. All ten planted bugs are caught within two seeds. One, a relay that speaks only for itself, at first survived:
+the scenario asked while the leader still remembered the old relay's own visit.
+
+About 900 such plans had two failures, both the product's:
+
+- The first leader of a cluster that had yet to commit anything was upgraded, and began the log in format 8 beside old founders. It now takes the newest that they all know.
+- A member was added in the round that finalized. A change of members has a frame of its own, which went first, so the log had a member that the leader had never asked. It now waits.
+
+## What is left
+
+- A node that answers an inquiry, and is taken back within the next 50 ms, can leave the one that asked converted alone. That one then waits for the rest of the upgrade.
+- Only `serve` waits. Tools that write to a stopped replica, such as `vouch`, do not ask the others, so use the old program for those until then.
