@@ -33,8 +33,20 @@ No part acts on `UserRemoved` or `EntriesErased` today. Each says why. They are 
 
 ## What went wrong
 
-The first version gave every command to every plan's `Settle`, and a topic's request to each plan in turn. A call that makes or deletes 32,000 topics was at the edge of its bound in
-`test/cost` already, and those loops took it over. Now the commands that come with each append or each such topic go only to the plans that they concern.
+The first version gave every command to every plan's `Settle`, and a topic's request to each plan in turn. A call that makes or deletes 32,000 topics was then at 105% to 107% of its bound in
+`test/cost`. Now the commands that come with each append or each such topic go only to the plans that they concern. The guess that the loops were the whole excess was wrong:
+both calls were still at 104% afterwards, with a flat profile. They were not measured before the split, so its share of that is not known.
+
+## What it costs
+
+| | before (4be0def7) | after |
+| --- | --- | --- |
+| statements in the state for each append, `test/cost` "small" | 554 | 561 |
+| the same, "lone" | 1,950 | 2,060 |
+| `BenchmarkTurn/harrowgate`, ns for each append | 959, 941, 1,008 | 789, 879, 888 |
+| the same, bytes and allocations | 3,033 and 4 | 3,033 and 4 |
+
+The times are from two cores of a busy machine, in turn, so they show no slowdown and prove no gain. The later figures include other changes of the same day.
 
 ## How it was checked
 
