@@ -128,7 +128,7 @@ func adviceFor(err error) string {
 	case errors.Is(err, client.ErrGone):
 		return "Leave out --from to start at the oldest entry that is kept."
 	case errors.Is(err, client.ErrDiskFull):
-		return "Free some space on the replicas, or lower retain_mb. Appends resume by themselves."
+		return "Free some space on the replicas, delete a topic, or lower retain_mb. Appends resume by themselves."
 	case errors.Is(err, client.ErrUnauthenticated):
 		return "Check --ca, and --user and --password-file or else --token-file. With --addr, a context's login is used only if --context names it."
 	case errors.Is(err, client.ErrDenied):

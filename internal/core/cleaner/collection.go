@@ -31,6 +31,8 @@ type collection struct {
 	// sampleAt is the earliest for a sampling that no erasure needs. The last was of a log that ended at sampledTo.
 	sampleAt  time.Duration
 	sampledTo wire.Position
+	restUntil time.Duration // After a sampling that led to nothing. Only a step comes sooner.
+	isStep    bool          // See steps.
 
 	fates         *fates
 	slot          int    // The next to gather.
@@ -67,7 +69,9 @@ func (k *collection) advance(c *Cleaner) {
 	case c.now < k.resumeAt:
 	case k.stage == resting && k.isDue(c):
 		k.stage, k.fates, k.slot, k.fatesAt = surveying, newFates(), 0, c.now
-		k.sampleAt, k.sampledTo = c.now+c.config.Pause, c.State.LogID.End
+		if !k.isStep {
+			k.sampleAt, k.sampledTo = c.now+c.config.Pause, c.State.LogID.End
+		}
 	case k.stage == surveying && k.gatherFates(c, 0):
 		k.sample(c)
 	case k.stage == opening && k.pass.head.Number > 0:
@@ -89,8 +93,10 @@ func (k *collection) isDue(c *Cleaner) bool {
 	if k.sampleAt == 0 && hasNews {
 		k.sampleAt = c.now + c.config.Pause
 	}
-	return c.takesSteps() || cleaning.Erasures.Count() > cleaning.Erasures.Collected ||
-		cleaning.LastRemoval > 0 && hasNews && c.now >= max(k.sampleAt, c.starts.restUntil)
+	isOrdinaryDue := c.now >= k.restUntil && (cleaning.Erasures.Count() > cleaning.Erasures.Collected ||
+		cleaning.LastRemoval > 0 && hasNews && c.now >= max(k.sampleAt, c.starts.restUntil))
+	k.isStep = c.takesSteps() && !(c.steps.yields && isOrdinaryDue)
+	return k.isStep || isOrdinaryDue
 }
 
 // gatherFates goes on through the streams that have lost entries, and reports whether it has them all. It waits at any whose base may
@@ -119,7 +125,7 @@ func (k *collection) sample(c *Cleaner) {
 	log := &c.State.Summary
 	from, count := log.Deleted, log.LogID.End.Segment()-log.Deleted
 	job, stretches := &sampling{fates: k.fates, cleaning: log.Cleaning}, min(count, samples)
-	if job.isOfStart = c.takesSteps(); job.isOfStart && c.order.Room < c.mostInReserve() {
+	if job.isOfStart = k.isStep; job.isOfStart && c.order.Room < c.mostInReserve() {
 		count, job.exactUpTo = stretches, c.mostInReserve()
 	} else if job.isOfStart {
 		count = min(count, samples*wire.Segment(1+c.mostToCopy()/int64(c.config.SegmentBytes)))
@@ -154,8 +160,11 @@ func (k *collection) sample(c *Cleaner) {
 			k.pass.writer.Flush(nil)
 			return
 		}
-		if !job.isOfStart || err != nil {
-			k.resumeAt = c.now + c.config.Pause/4
+		if err != nil {
+			k.resumeAt = c.now + c.config.period()
+		}
+		if !job.isOfStart {
+			k.restUntil = c.now + c.config.Pause/4
 		}
 	})
 }

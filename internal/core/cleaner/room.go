@@ -92,12 +92,12 @@ type steps struct {
 	// These are as of the last sampling that found no step worth taking.
 	lastRemoval wire.Position
 	mostToCopy  int64
-	yields      bool // The next sampling is an ordinary one.
+	yields      bool // An ordinary sampling that is due goes first, or constant trims would keep it out.
 }
 
 func (c *Cleaner) takesSteps() bool {
 	isShort := c.order.Room < samples*int64(c.config.SegmentBytes) && !c.RoomReturns()
-	if !isShort || c.steps.yields || c.State.Cleaning.LastRemoval == 0 || len(c.State.Consents) > 0 {
+	if !isShort || c.State.Cleaning.LastRemoval == 0 || len(c.State.Consents) > 0 {
 		return false
 	}
 	return c.State.Cleaning.LastRemoval > c.steps.lastRemoval || c.mostToCopy() > c.steps.mostToCopy+int64(c.config.SegmentBytes)

@@ -140,6 +140,25 @@ func TestFullDisksAreFreedThoughHalfOfEachSegmentIsLive(t *testing.T) {
 	}
 }
 
+func TestFullDisksAreFreedAtOnceEveryTime(t *testing.T) {
+	t.Parallel()
+	c := newUnarchived(t, 24)
+	for i := range c.configs {
+		c.configs[i].Timing.CleanPause = time.Minute
+	}
+	c.restart(0, 1, 2)
+	for round := range 4 {
+		c.appendBatches(70, "s")
+		c.fillUp()
+		check(t, c.Wait(2*time.Second))
+		c.do(t, &wire.TopicRequest{Action: wire.DeleteTopic, Name: "s"})
+		check(t, c.Wait(5*time.Second))
+		if code := c.codeOf(lockstep.Append("", 0, "after", nil)); code != wire.OK {
+			t.Fatalf("5 s after deletion %d an append got %v", round, code)
+		}
+	}
+}
+
 // The log is smaller than retain_mb, so nothing would be dropped.
 func TestADeletionFreesFullDisksThatHaveAnArchive(t *testing.T) {
 	t.Parallel()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"syscall"
 
 	"tideline/internal/core/wire"
 	"tideline/internal/net/gate"
@@ -25,8 +26,8 @@ func admit(connection net.Conn, reader *socket.Reader, keyring *security.Keyring
 			return user
 		}
 	}
-	if errors.Is(err, io.EOF) {
-		return nil // It was only looking whether the port is open.
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+		return nil // It was only looking whether the port is open, or changed its mind with its session's ticket unread.
 	}
 	answerOn, code := connection, wire.Unauthenticated
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
