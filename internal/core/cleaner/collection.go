@@ -125,10 +125,13 @@ func (k *collection) sample(c *Cleaner) {
 	log := &c.State.Summary
 	from, count := log.Deleted, log.LogID.End.Segment()-log.Deleted
 	job, stretches := &sampling{fates: k.fates, cleaning: log.Cleaning}, min(count, samples)
-	if job.isOfStart = k.isStep; job.isOfStart && c.order.Room < c.mostInReserve() {
-		count, job.exactUpTo = stretches, c.mostInReserve()
-	} else if job.isOfStart {
-		count = min(count, samples*wire.Segment(1+c.mostToCopy()/int64(c.config.SegmentBytes)))
+	if job.isOfStart = k.isStep; k.isStep {
+		job.exactUpTo = c.mostToCopy()
+		if c.order.Room < c.mostInReserve() {
+			count = stretches
+		} else {
+			count = min(count, samples*wire.Segment(1+job.exactUpTo/int64(c.config.SegmentBytes)))
+		}
 	}
 	for i := range stretches {
 		until := log.Deleted + count*(i+1)/stretches

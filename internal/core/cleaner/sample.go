@@ -31,7 +31,7 @@ func (w weight) scaledTo(bytes int64) weight {
 type sampling struct {
 	// isOfStart says that the stretches are only the start of the log. See steps.
 	isOfStart bool
-	// exactUpTo is how many live bytes to find by reading every frame. A copy that was misjudged would use up the reserve.
+	// exactUpTo is how many live bytes to find by reading every frame. A copy that was misjudged would use up the last room.
 	exactUpTo int64
 
 	fates     *fates

@@ -46,7 +46,7 @@ Each of these kept the disks full by itself, after the deletion had been taken.
 - **A copy that could never fit used up the reserve.** An erasure's had begun before the disks filled, and left 80 KB of 240. Now only a copy whose estimate fits may use it (`CleanReport.CopyFits`).
 - **The estimate took padding for live entries.** A segment of lone appends, of 4 KiB each, was judged to need 266 KB. When room is short, padding now counts as dead.
 - **The estimate was too coarse.** It judges a sixteenth of the log at a time. When room is short it now looks only at the start (`steps` in `cleaner/room.go`), and at once, not after a minute.
-  For a copy in the reserve it reads every frame. A sample of one batch in each segment had judged nine of them wrongly enough to use the reserve up.
+  It then reads every frame, until it has found more than would fit. A sample of one batch in each segment had judged nine of them wrongly enough to use the reserve up.
 - **Steps gave way to a sampling that was a minute off.** On real ext4 that other files had filled to the last block, the first deletion let appends resume in 0.8 s, and most later ones in 15 to over 46. They now give way only to one that is due (`TestFullDisksAreFreedAtOnceEveryTime`).
 
 With the first two drafts 15 and 18 of 30 seeds of the two scenarios `deletion-on-full-disks*` failed. The scenarios were also given fewer other writers, since their live entries were as large as the reserve.
