@@ -37,3 +37,27 @@ So the machine varied by as much as the gain, and the first table overstates it.
 
 **Not done.** Thousands of separate processes would queue in a node's line instead, where they cannot see it. A node's part of a handshake is a third of a client's, and that was not staged.
 Clients on a busy machine still dial about 700 times a second to compare nodes, within the ration of `visitAtLeisure`.
+
+## At the full load
+
+2027-01-10. `workloads/storm.toml` is Harrowgate with TLS. It twice breaks every client's connections, and then kills all five replicas. The target was 3 s for writers and 5 for readers.
+These are two runs on 32 cores with 2 ms syncs, before the changes below. The host withheld 0.3 and 0.5 cores, both audits passed, and neither had an election without a fault. The floor was not taken.
+
+| | writers' longest pause at each fault, s | readers' | append p99 of the whole run, s |
+| --- | --- | --- | --- |
+| first | 2.5; 1.9; 1.4 | 1.3; 1.7; 2.0 | 33 |
+| second | 1.1; 1.4; 1.3 | 1.3; 1.1; 1.9 | 7.2 |
+
+So everybody is back in time, but **the backlog of that pause hardly drains**: the replicas and the generator took 29 of the 32 cores. How much of that is TLS with no storm was not measured.
+
+On three cores with 500 clients, handshakes were a quarter of the generator's time. Of theirs, about half went to the hybrid key exchange and a third to certificates.
+
+| change | why, and what is known of its gain |
+| --- | --- |
+| The Go client resumes a session at each address | It spares the certificates' third, by that profile, and the node's signature. |
+| HTTP's handshakes have a line | They had no bound at all. It is a line of its own, or a storm at Kafka's door would fail a balancer's probes, and that would break more connections. |
+| X25519 alone | Not built. It would give up the protection against a later quantum computer. |
+| One handshake at a time on small machines | Not built. A lone worker would wait its turn in a full run queue for each. |
+
+Logins were bounded already: a password is hashed once, on an eighth of the cores. The peers' port has no line, so that a flood cannot keep a replica out.
+K42 on saturated cores, K65 and S6 were not run again, and keep their marks.

@@ -51,6 +51,11 @@ Each of these kept the disks full by itself, after the deletion had been taken.
 
 With the first two drafts 15 and 18 of 30 seeds of the two scenarios `deletion-on-full-disks*` failed. The scenarios were also given fewer other writers, since their live entries were as large as the reserve.
 
+## On real file systems
+
+Three replicas had ext4 volumes of 400 MB and segments of 8 MiB. In each round 60 MB went to a new topic, other files took every block, and appends ran until they were refused.
+In 20 rounds of 20 the deletion was taken within 40 ms, and an append 0.3 to 2.4 s after it. stress-2, which stuck once in 17 rounds of another test, did not show. It was never traced, so its row stays.
+
 ## What is left
 
 **A wrong guess:** that such steps could free any log, a segment at a time. Each collection copies again all that the last one copied. With a tenth of each segment live the room grows faster than that, and 100 segments were freed from a reserve of two.
