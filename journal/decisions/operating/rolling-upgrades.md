@@ -1,6 +1,7 @@
 # Rolling upgrades
 
 **Current.** One number, the format, is recorded in the log and raised only by `tideline upgrade finalize`. A release writes two formats, so it joins the cluster of the one before and can be taken back.
+The target of no pause over 150 ms has not been shown: see [the pause](#the-pause).
 
 ## The problem
 
@@ -50,12 +51,30 @@ It cannot see a change of meaning under the same bytes. That is left to the simu
 
 The old release is the same code, held to the older format. After each round it checks the envelopes, at each start the directory, and at each commit the commands.
 One drawn plan in five has it, and the scenario `rolling-upgrade` meets each refusal. All ten planted bugs are caught within two seeds. One, a relay that speaks only for itself, at first survived:
-the scenario asked while the leader still remembered the old relay's own visit.
+the scenario asked while the leader still remembered the old relay's own visit. So did a leader that finalizes by itself, until the scenario changed leaders while only a relay was old.
 
-About 900 such plans had two failures, both the product's:
+About 1,100 such plans had three failures, with two causes:
 
 - The first leader of a cluster that had yet to commit anything was upgraded, and began the log in format 8 beside old founders. It now takes the newest that they all know.
 - A member was added in the round that finalized. A change of members has a frame of its own, which went first, so the log had a member that the leader had never asked. It now waits.
+
+## The pause
+
+`BenchmarkRoll` in test/previous takes five replicas with 2 ms syncs forward, back and forward, and finalizes: 15 restarts, three of them a leader's, under an audited load from the old program's clients.
+So far it has run only on three cores of a machine with a load average over 100, at 3,000 appends a second. Each run passed its audit.
+
+| run | the roll took | append p99 | worst append |
+| --- | --- | --- | --- |
+| 1 | 8.0 s | 75 ms | 158 ms |
+| 2 | 6.8 s | 80 ms | 168 ms |
+| 3 | 8.9 s | 178 ms | 369 ms |
+
+Those miss the target, and say little, since five replicas and their clients shared the three cores. It has yet to be run on a quiet machine, or with Harrowgate, which is its default.
+
+## The real roll
+
+A checkout may have no history, so the release before is kept as its packed source, 2 MB, which the test builds. To fetch the commit instead would fail, or skip, wherever the repository was exported.
+With a field of the state left ungated, that test failed at the first restart.
 
 ## What is left
 
