@@ -56,8 +56,9 @@ On three cores with 500 clients, handshakes were a quarter of the generator's ti
 | --- | --- |
 | The Go client resumes a session at each address | It spares the certificates' third, by that profile, and the node's signature. |
 | HTTP's handshakes have a line | They had no bound at all. It is a line of its own, or a storm at Kafka's door would fail a balancer's probes, and that would break more connections. |
+| Writers dial before readers ([a patch](K42-writers-first.patch)) | It should shorten the pause that makes the backlog. It was not timed, so it is left out. |
 | X25519 alone | Not built. It would give up the protection against a later quantum computer. |
 | One handshake at a time on small machines | Not built. A lone worker would wait its turn in a full run queue for each. |
 
-Logins were bounded already: a password is hashed once, on an eighth of the cores. The peers' port has no line, so that a flood cannot keep a replica out.
+Neither of the first two was timed at the full load. Logins were bounded already: a password is hashed once, on an eighth of the cores. The peers' port has no line, so that a flood cannot keep a replica out.
 K42 on saturated cores, K65 and S6 were not run again, and keep their marks.
