@@ -289,6 +289,14 @@ func (r *Roster) ReleaseOf(id wire.NodeID) wire.Release {
 	return wire.Release{}
 }
 
+// LastReleaseOf is what a replica ran when it was last heard, if it has been.
+func (r *Roster) LastReleaseOf(id wire.NodeID) (release wire.Release) {
+	if p := r.find(id); p != nil {
+		release = p.peerStatus.Release
+	}
+	return release
+}
+
 // LapsedWithin lists the replicas that are not in touch, but were heard within a period.
 func (r *Roster) LapsedWithin(period time.Duration) []wire.NodeID {
 	if uplink := r.tree.Uplink(); uplink != nil {

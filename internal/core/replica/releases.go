@@ -14,7 +14,9 @@ func releaseChores(p *parts) []wire.Command {
 	}
 	var heard wire.Releases
 	for _, member := range p.state.Membership.Members {
-		if release := cmp.Or(p.node.Roster.ReleaseOf(member.ID), p.state.Releases.Of(member.ID)); release.Name != "" {
+		// The log may know better than this leader of one that is silent. But one may have stopped before the log could record any.
+		release := cmp.Or(p.node.Roster.ReleaseOf(member.ID), p.state.Releases.Of(member.ID), p.node.Roster.LastReleaseOf(member.ID))
+		if release.Name != "" {
 			heard = append(heard, wire.MemberRelease{Node: member.ID, Release: release})
 		}
 	}
