@@ -95,6 +95,9 @@ func (w *window) adapt(size int, result *wire.Result) {
 	// With such disks there is no time to double the window with each round trip.
 	w.forCommits = 16 * w.first * int(min(max(result.CommitTime/slowCommit-1, 0), slowestCommits))
 	least := w.forCommits
+	if queued > wanted {
+		least = 0 // The disks have all that they can take, and more would only wait until it was too late.
+	}
 	if w.crowded || result.CommitTime > slowCommit {
 		least += (leastInQueue - 1) * w.first
 	}

@@ -23,6 +23,7 @@ import (
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/storage/store"
+	"tideline/internal/core/strain"
 	"tideline/internal/core/wire"
 )
 
@@ -66,6 +67,7 @@ type Feed struct {
 	node     *raft.Node
 	state    *state.State
 	archives Archives
+	gauge    *strain.Gauge
 	jobs     *store.Jobs
 	board    *notice.Board
 	now      time.Duration
@@ -103,9 +105,9 @@ type Feed struct {
 }
 
 // New makes a feed.
-func New(config Config, node *raft.Node, state *state.State, archives Archives, jobs *store.Jobs, board *notice.Board) *Feed {
+func New(config Config, node *raft.Node, state *state.State, archives Archives, gauge *strain.Gauge, jobs *store.Jobs, board *notice.Board) *Feed {
 	f := &Feed{
-		config: config, node: node, state: state, archives: archives, jobs: jobs, board: board,
+		config: config, node: node, state: state, archives: archives, gauge: gauge, jobs: jobs, board: board,
 		heldByUser: make(map[string]int),
 		waitlists:  make(map[string]*subscription),
 		loans:      loans{reads: make(map[fanout.Loan]*read)},

@@ -69,7 +69,7 @@ func (f *Feed) TakeOrders() *fanout.Orders {
 	if len(f.loans.orders) == 0 {
 		return nil
 	}
-	orders := &fanout.Orders{List: f.loans.orders, Stamp: fanout.Stamp{Clock: f.Clock(), ClockLife: f.clock.goodUntil - f.now}}
+	orders := &fanout.Orders{List: f.loans.orders, Stamp: fanout.Stamp{Clock: f.Clock(), ClockLife: f.clock.goodUntil - f.now}, Hold: f.gauge.Hold()}
 	f.loans.orders = nil
 	return orders
 }

@@ -5,17 +5,15 @@ import (
 	"time"
 
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/strain"
 	"tideline/internal/core/wire"
 )
 
 const (
 	// A read is paced once it is farBehind, and until it is level. One that a fault has set back is not, since its deliveries are awaited.
 	farBehind = 5 * time.Second
-	// leastSpeed times the log's rate is a pace at which no read rests, whatever it costs. With the time that its turns take,
-	// it then gains on the log at twice that rate or more.
-	leastSpeed = 4
-	// archiveSpeed takes its place for the few streams that are read ahead from the archive, which are to replay at ten times their rate.
-	archiveSpeed = 16
+	// The few streams that are read ahead from the archive may go archiveSpeedup times as fast, so as to replay at ten times their rate.
+	archiveSpeedup = 4
 )
 
 // pacer makes the reads that are far behind rest between their turns, so that together they keep within what the live log can bear.
@@ -23,7 +21,6 @@ const (
 // See journal/decisions/storage/pacing-replays.md.
 type pacer struct {
 	*Feed
-	strain  strain
 	resting lane
 	startAt time.Duration // When the latest new read had its first turn, or will.
 	dueAt   time.Duration // When the first of those rests ends.
@@ -31,26 +28,27 @@ type pacer struct {
 
 // charge lengthens a read's rest for a message of this cost, which spans so many of the log's entries.
 func (p *pacer) charge(r *read, cost int64, spanned wire.Index) {
-	s := &p.strain
+	pace := p.gauge.Pace(strain.Replay)
 	cost, r.uncharged = max(cost, r.uncharged), 0
-	if r.paced = s.limits() && (r.paced && r.backlogged || p.isFarBehind(r.told)); !r.paced {
+	if r.paced = pace.BytesPerSecond != strain.Unlimited && (r.paced && r.backlogged || p.isFarBehind(r.told)); !r.paced {
 		return
 	}
-	s.replaysUntil = p.now + replaysEndAfter
+	p.gauge.Crave()
 	until := &r.restUntil
 	if r.stripe { // It is one of many that follow one another, here and on at least one other node.
 		until, spanned = &r.reader.restUntil, 2*spanned
 	}
 	const perSecond = int64(time.Second / time.Microsecond)
 	reads := int64(max(1, p.convoy.readsInLanes()-p.convoy.boarding.reads()))
-	byCost := cost * perSecond / (s.allowance * int64(p.config.ChunkBytes)) * reads
-	least := leastSpeed * s.entriesPerSecond
+	byCost := cost * perSecond / pace.BytesPerSecond * reads
+	level := max(p.gauge.EntriesPerSecond(), 1) * pace.LevelPercent / 100 // At that rate no read rests, whatever it costs.
+	least := level
 	if !r.wholeLog && slices.ContainsFunc(p.replays.running, func(ahead *replay) bool { return ahead.read == r }) {
-		least = archiveSpeed * s.entriesPerSecond
+		least *= archiveSpeedup
 	}
 	bySpeed := min(int64(spanned), least) * perSecond / least
 	if p.convoy.isUnderWay() { // That is how a crowd gains on the log. All who go alone meanwhile may cost as much as one more scan.
-		scanRate := leastSpeed * s.entriesPerSecond * p.convoy.meanEntryBytes()
+		scanRate := level * p.convoy.meanEntryBytes()
 		bySpeed = max(bySpeed, cost*perSecond/scanRate*reads)
 	}
 	// The turn's own time counts as rest. No rest is so long that a reader would take the node for stalled.
@@ -58,26 +56,17 @@ func (p *pacer) charge(r *read, cost int64, spanned wire.Index) {
 	*until = min(max(*until, p.now-longest/8)+time.Duration(min(byCost, bySpeed))*time.Microsecond, p.now+longest)
 }
 
-// RestAfter is how long other work in the background must rest after so many bytes, to keep within what replays are allowed.
-func (f *Feed) RestAfter(bytes int) time.Duration {
-	s := &f.pacer.strain
-	if !s.limits() {
-		return 0
-	}
-	s.replaysUntil = f.now + replaysEndAfter
-	return time.Duration(bytes) * time.Second / time.Duration(s.allowance*int64(f.config.ChunkBytes))
-}
-
 func (p *pacer) isFarBehind(at wire.Index) bool {
-	return int64(p.state.Rescues.Between(at, p.state.Entries())) > p.strain.entriesPerSecond*int64(farBehind/time.Second)
+	return int64(p.state.Rescues.Between(at, p.state.Entries())) > p.gauge.EntriesPerSecond()*int64(farBehind/time.Second)
 }
 
 // stagger spaces out the first turns of a crowd, which nothing has been charged for yet. Each is taken to cost half a chunk.
 func (p *pacer) stagger(r *read) {
-	if r.started || r.stripe || !p.strain.limits() || r.origin == wire.FromIndex && !p.isFarBehind(wire.Index(r.from)) {
+	rate := p.gauge.Pace(strain.Replay).BytesPerSecond
+	if r.started || r.stripe || rate == strain.Unlimited || r.origin == wire.FromIndex && !p.isFarBehind(wire.Index(r.from)) {
 		return
 	}
-	p.startAt = min(max(p.startAt+time.Second/time.Duration(2*p.strain.allowance), p.now), p.now+p.config.Patience/2)
+	p.startAt = min(max(p.startAt+time.Duration(p.config.ChunkBytes)*time.Second/time.Duration(2*rate), p.now), p.now+p.config.Patience/2)
 	r.restUntil = p.startAt
 }
 
@@ -103,8 +92,6 @@ func (p *pacer) holds(r *read) bool {
 }
 
 func (p *pacer) advance() {
-	log := p.node.Log()
-	p.strain.observe(p.now, log.Last().End, log.Commit().End, p.state.Entries())
 	if len(p.resting.waiting) == 0 || p.now < p.dueAt {
 		return
 	}

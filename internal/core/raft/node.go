@@ -77,9 +77,10 @@ type Conditions struct {
 	HasGap      bool // Some older log is missing or not yet verified.
 	// LacksUnarchived says that the archive has no sound copy of some of that gap.
 	LacksUnarchived bool
-	Leaving         bool   // The replica is shutting down, so it should not lead.
-	StateBytes      uint64 // The size of the latest checkpoint.
-	Readers         int    // Connections that have a read open.
+	Leaving         bool          // The replica is shutting down, so it should not lead.
+	StateBytes      uint64        // The size of the latest checkpoint.
+	Backlog         time.Duration // How long this node's writes are queueing.
+	Readers         int           // Connections that have a read open.
 }
 
 // Node is one replica's part in the protocol. Call SetTime and Receive for what has happened, then Advance, then

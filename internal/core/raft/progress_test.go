@@ -43,7 +43,7 @@ func TestAFollowerIsStrainedOnlyWhileTheTailIsLate(t *testing.T) {
 	} {
 		words := strings.Fields(step.line)
 		c.command(words[0], words[1:])
-		if c.settle(); c.machine("2").Strained() != step.strained {
+		if c.settle(); c.machine("2").TailIsLate() != step.strained {
 			t.Fatalf("after %q, strained is not %t", step.line, step.strained)
 		}
 	}

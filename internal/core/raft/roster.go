@@ -206,7 +206,8 @@ func (r *Roster) statusFor(p *peer) *wire.PeerStatus {
 		Committed: r.Evidence.FurthestTip(),
 	}
 	peerStatus.SnapshotFrom, peerStatus.SnapshotAfter = r.Snapshots.asked()
-	peerStatus.Stalled = uint8(r.judge.stalls.Usual())
+	peerStatus.Stalled, peerStatus.Hiccup = uint8(r.judge.stalls.Usual()), uint64(r.judge.stalls.Hiccup())
+	peerStatus.Backlog = uint64(r.Conditions.Backlog)
 	peerStatus.AdmittedAt = r.runs.admittedAt
 	peerStatus.Room, peerStatus.FreeFiles = r.Conditions.Room, uint16(r.Conditions.FreeFiles)
 	peerStatus.UnclaimedFiles = r.Conditions.UnclaimedFiles

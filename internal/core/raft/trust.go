@@ -40,6 +40,7 @@ func (j *judge) survey() {
 	recentLossRates := []health.LossRate{0}
 	j.stalls.Sample()
 	stallShares := []health.StallShare{j.stalls.Usual()}
+	hiccups := []time.Duration{j.stalls.Hiccup()}
 	for _, p := range j.Roster.peers {
 		p.link.Sample()
 		if j.isSurveyed(p) && j.speaksForSeat(p) {
@@ -49,9 +50,11 @@ func (j *judge) survey() {
 			recentLossRates = append(recentLossRates, p.link.RecentLossRate())
 			syncs = append(syncs, time.Duration(p.peerStatus.SyncTime))
 			stallShares = append(stallShares, health.StallShare(p.peerStatus.Stalled))
+			hiccups = append(hiccups, time.Duration(p.peerStatus.Hiccup))
 		}
 	}
 	slices.Sort(stallShares)
+	slices.Sort(hiccups)
 	slices.Sort(roundTrips)
 	slices.Sort(usualRoundTrips)
 	slices.Sort(syncs)
@@ -60,11 +63,11 @@ func (j *judge) survey() {
 	last := min(majority(len(j.log.seats)), len(roundTrips)) - 1
 	j.baseline = health.Baseline{
 		RoundTrip: roundTrips[last], UsualRoundTrip: usualRoundTrips[last], Sync: syncs[last], LossRate: lossRates[last],
-		Stalled: stallShares[last],
+		Stalled: stallShares[last], Hiccup: hiccups[last],
 	}
 	j.noteSlowDisks()
 	j.replaceable = !j.Conditions.DiskFull && !j.Snapshots.expectsOne() && j.Roster.majorityAmong(j.canAcknowledge)
-	j.timers = j.config.Timers(j.baseline.RoundTrip)
+	j.timers = j.config.Timers(j.baseline.RoundTrip).Starved(j.baseline.Hiccup)
 
 	j.lossRate = max(lossRates[last], recentLossRates[last])
 	leader := j.Roster.find(j.Leader())
@@ -151,6 +154,7 @@ func (f *follower) judgeLeader() {
 		LossRate:        leader.link.RecentLossRate(),
 		Stalled:         health.StallShare(leader.peerStatus.Stalled),
 		TurnTime:        time.Duration(leader.peerStatus.TurnTime),
+		Backlogged:      leader.peerStatus.Backlog > 0,
 		QuorumRoundTrip: time.Duration(leader.peerStatus.RoundTrip),
 		QuorumSync:      time.Duration(leader.peerStatus.QuorumSync),
 		DiskLag:         time.Duration(f.report.DiskLag),
@@ -219,6 +223,7 @@ func (l *leader) judgeSelf() {
 		Starting:        !l.established(),
 		DiskLag:         l.diskLag.latest,
 		TurnTime:        l.effort.usualTurn,
+		Backlogged:      l.Conditions.Backlog > 0,
 		ReplicatedBytes: l.replicatedBytes,
 		LogEnd:          uint64(l.log.Last().End),
 		Settled:         uint64(l.log.Commit().End),

@@ -42,6 +42,14 @@ func (n *Node) WriteTime() time.Duration {
 	return 2*n.judge.baseline.RoundTrip + n.judge.baseline.Sync
 }
 
+// LeadersBacklog is how long the leader says that writes are queueing there.
+func (n *Node) LeadersBacklog() time.Duration {
+	if leader := n.Roster.find(n.Leader()); leader != nil && leader.peerStatus.Leads {
+		return time.Duration(leader.peerStatus.Backlog)
+	}
+	return 0
+}
+
 // Baseline is what it has lately taken this replica to get a write onto a majority.
 func (n *Node) Baseline() health.Baseline { return n.judge.baseline }
 

@@ -123,6 +123,7 @@ func (r *Replica) finishFrame(frame wire.Frame) {
 		r.halt = err // The frames behind this one may not even parse.
 	}
 	r.diskShare.refundDropped()
+	r.gauge.Grew(frame.SlotBytes())
 	r.upkeep.Applied(frame)
 	r.feed.Applied(frame)
 	r.router.settleRounds()

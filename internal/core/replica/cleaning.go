@@ -3,7 +3,6 @@ package replica
 import (
 	"math"
 	"math/rand/v2"
-	"time"
 
 	"tideline/internal/core/cleaner"
 	"tideline/internal/core/storage/store"
@@ -11,7 +10,7 @@ import (
 	"tideline/internal/core/wire"
 )
 
-func newCleaner(p *parts, random *rand.Rand, restAfter func(bytes int) time.Duration) *cleaner.Cleaner {
+func newCleaner(p *parts, random *rand.Rand) *cleaner.Cleaner {
 	limits := p.config.Limits
 	// A deposed leader's log can be ahead by what is uncommitted, and a segment may end when it is half full.
 	uncommitted := 2*limits.UncommittedBytes/limits.SegmentBytes + 1
@@ -21,8 +20,8 @@ func newCleaner(p *parts, random *rand.Rand, restAfter func(bytes int) time.Dura
 		TaintedSegments: 1 + store.MostReused + uncommitted,
 	}, cleaner.Parts{
 		Node: p.node, State: p.state, Disk: p.upkeep, Rows: p.rows.Finder, Jobs: &p.jobs, Board: &p.board, Random: random, Present: p.keeper.Present,
-		RestAfter:   restAfter,
 		RoomReturns: func() bool { return p.config.retains() && !p.diskShare.retentionKeepsUp() },
+		RestAfter:   p.gauge.RestAfter,
 		Room: func() int64 {
 			if p.config.HasArchive && p.diskShare.retentionKeepsUp() {
 				return math.MaxInt64

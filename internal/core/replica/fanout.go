@@ -12,7 +12,7 @@ func openFeed(r *Replica) {
 	r.feed = feed.New(feed.Config{
 		SegmentBytes: limits.SegmentBytes, ChunkBytes: limits.ChunkBytes, ConvoyReads: limits.ConvoyReads,
 		Pause: timing.DeliveryPause, Patience: 3 * timing.ElectionTimeout,
-	}, r.node, r.state, r.upkeep, &r.jobs, &r.board)
+	}, r.node, r.state, r.upkeep, r.gauge, &r.jobs, &r.board)
 	r.feed.Rows = r.rows.Finder
 	openEdges(r)
 	if r.ownFanout.wakeAt = never; !r.config.DrivesFanout {

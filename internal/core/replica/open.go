@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
-	"time"
 
 	"tideline/internal/core/raft"
 	"tideline/internal/core/relay"
@@ -14,6 +13,7 @@ import (
 	"tideline/internal/core/state/fences"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/storage/upkeep"
+	"tideline/internal/core/strain"
 	"tideline/internal/core/wire"
 	"tideline/internal/core/write/frameref"
 	"tideline/internal/core/write/proxy"
@@ -106,6 +106,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	}, hard, manifest.Sightings, log, r.store, &r.board, random)
 	r.node.Evidence.Adopt(&manifest.Evidence, manifest.Testimony)
 	r.node.Evidence.RecordTip(manifest.Committed)
+	r.gauge = strain.NewGauge(limits.ChunkBytes, timing.Heartbeat)
 	r.upkeep = upkeep.New(upkeep.Config{
 		Cluster: config.Cluster,
 		Node:    config.Node, HasArchive: config.HasArchive, RetainBytes: config.RetainBytes, DeleteOld: config.DeleteOld,
@@ -118,7 +119,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		SealAfter: config.SealAfter,
 	}, upkeep.Parts{
 		Node: r.node, Store: r.store, State: r.state, Jobs: &r.jobs, Board: &r.board, Random: random, Rows: openRows(r),
-		Leapt: func() { r.feed.Leapt() },
+		Gauge: r.gauge, Leapt: func() { r.feed.Leapt() },
 	}, recovered.Segments)
 	openFeed(r)
 	r.openRetention(random)
@@ -170,7 +171,7 @@ func (r *Replica) openRetention(random *rand.Rand) {
 	}
 	r.keeper = retention.New(config, retention.Parts{Node: r.node, State: r.state, Readers: r.upkeep, Jobs: &r.jobs, Board: &r.board})
 	r.upkeep.Ages = r.keeper
-	r.cleaner = newCleaner(&r.parts, random, func(bytes int) time.Duration { return r.feed.RestAfter(bytes) })
+	r.cleaner = newCleaner(&r.parts, random)
 }
 
 // openDataPath makes the parts that carry writes to the leader, and frames from it.

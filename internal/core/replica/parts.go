@@ -11,6 +11,7 @@ import (
 	"tideline/internal/core/storage/coldrows"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/storage/upkeep"
+	"tideline/internal/core/strain"
 	"tideline/internal/core/wire"
 	"tideline/internal/core/write/frameref"
 )
@@ -23,6 +24,7 @@ type parts struct {
 	now    time.Duration // Since the replica's first call.
 
 	node       *raft.Node
+	gauge      *strain.Gauge
 	store      *store.Store
 	state      *state.State
 	rows       *coldrows.Keeper

@@ -204,6 +204,7 @@ func (r *Replica) Flush(now Now) *Effects {
 		r.expandFrames()
 		r.advanceRecall()
 		r.node.Advance()
+		observeStrain(r)
 		r.succession.hadLeader = r.succession.hadLeader || r.node.Leader() != 0
 		current := applyAndDecide(r)
 		r.router.advanceHandovers()
@@ -282,7 +283,10 @@ func (r *Replica) wakeAt() time.Duration {
 
 // TurnEnded takes the time from the first Step of a turn until the effects of its Flush were carried out. A driver whose
 // turns take no time need not call it.
-func (r *Replica) TurnEnded(took time.Duration) { r.node.TurnEnded(took) }
+func (r *Replica) TurnEnded(took time.Duration) {
+	r.node.TurnEnded(took)
+	r.gauge.TurnEnded(took)
+}
 
 func (r *Replica) setTime(now Now) {
 	if !r.started {
@@ -301,8 +305,8 @@ func (r *Replica) setTime(now Now) {
 
 func (r *Replica) reportConditions(wall int64) {
 	r.node.Conditions = raft.Conditions{
-		Readers: r.feed.Readers(),
-		Wall:    wall, DiskFull: r.store.Full(),
+		Readers: r.feed.Readers(), Backlog: r.router.backlog(),
+		Wall: wall, DiskFull: r.store.Full(),
 		SyncTime: r.store.SyncTime(r.now), DiskHung: r.store.Waited(r.now) > r.config.Timing.DiskTimeout,
 		NoReserve: !r.store.HasReserve(), Room: r.store.Room(), FreeFiles: r.diskShare.freeFiles(), Rationed: r.store.Rationed(),
 		UnclaimedFiles: min(r.store.FreeFilesAfter(r.upkeep.CheckpointGrowth()), wire.ManyFiles),

@@ -53,6 +53,7 @@ type process struct {
 	*node
 	replica *replica.Replica // Nil while it is being recovered.
 	status  wire.Status      // As of its last turn.
+	logEnd  wire.Position    // The same.
 	dead    bool
 	paused  bool
 	waiting []func() // What is to go on when the pause ends.
@@ -171,12 +172,12 @@ func (p *process) beginTurn() {
 	p.effects = p.replica.Flush(clocks)
 	p.door.Reply(p.effects)
 
-	entriesBefore := p.status.Entries
+	entriesBefore, ordered := p.status.Entries, p.countOrdered()
 	p.replica.Describe(&p.status)
 	p.run.noteStatus(&p.status)
 	p.counts.turns++
 	p.pace(now, fromClients)
-	cost := p.turnCost(events, bytes, int(p.status.Entries)-int(entriesBefore))
+	cost := p.turnCost(events, bytes, ordered, int(p.status.Entries)-int(entriesBefore))
 	endsAt := p.machine.Thread.Use(now, cost)
 	p.replica.TurnEnded(endsAt - now)
 	p.run.clock.At(endsAt, p.endTurnFunc)
@@ -206,16 +207,23 @@ func (p *process) pace(now time.Duration, fromClients int) {
 	}
 }
 
+// countOrdered is how many entries a leader has put in its log since the last turn.
+func (p *process) countOrdered() (entries int) {
+	log := p.replica.Log()
+	for at := max(p.logEnd, log.CacheStart()); p.status.Role == wire.Leader && p.replica.Leads() && at < log.Last().End; {
+		frame := log.FrameAt(at)
+		entries, at = entries+int(frame.EndIndex()-frame.FirstIndex()), frame.End()
+	}
+	p.logEnd = log.Last().End
+	return entries
+}
+
 // turnCost knows nothing of the types of peers' messages, so that it holds for any design of the write path.
-func (p *process) turnCost(events, bytesIn, entriesApplied int) time.Duration {
+func (p *process) turnCost(events, bytesIn, entriesOrdered, entriesApplied int) time.Duration {
 	// More than this in one turn is a snapshot, whose entries are not applied one by one.
 	const mostApplied = 1 << 16
 	costs := &p.run.profile.Processor
-	perAppend := costs.ApplyUS
-	if p.status.Role == wire.Leader {
-		perAppend += costs.OrderUS
-	}
-	appends := float64(min(max(entriesApplied, 0), mostApplied)) / p.run.entriesPerAppend
+	onEntries := costs.OrderUS*float64(entriesOrdered) + costs.ApplyUS*float64(min(max(entriesApplied, 0), mostApplied))
 	messages := events + len(p.effects.ToPeers) + len(p.effects.ToClients) + len(p.effects.Jobs)
 	deliveredBytes := 0
 	for _, outgoing := range p.effects.ToClients {
@@ -225,7 +233,7 @@ func (p *process) turnCost(events, bytesIn, entriesApplied int) time.Duration {
 	}
 	microseconds := costs.TurnUS +
 		costs.MessageUS*float64(messages) +
-		perAppend*appends +
+		onEntries/p.run.entriesPerAppend +
 		costs.DeliveryUS*float64(deliveredBytes)/1024
 	return hardware.Microseconds(microseconds) + hardware.Transfer(bytesIn, costs.ThreadMBPerS*1e6)
 }

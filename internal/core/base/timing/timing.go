@@ -116,6 +116,21 @@ func clamp(value, least, most time.Duration) time.Duration { return min(max(valu
 // ForAtLeast is these timers, or those for a measured round trip if that is longer.
 func (t Timers) ForAtLeast(measured time.Duration) Timers { return For(max(t.RoundTrip, measured)) }
 
+// StepsOfAWrite is how often a write or a probe may wait for a processor: on its way to the leader, a follower and its disk, and back.
+const StepsOfAWrite = 6
+
+// Starved is these timers for a majority whose machines keep stalling for so long at a time. No other leader would be quicker, and
+// an election would only add to their load. One or two such machines change nothing.
+func (t Timers) Starved(hiccup time.Duration) Timers {
+	const longestHiccup = 500 * millisecond
+	h := min(hiccup, longestHiccup)
+	t.Patience += StepsOfAWrite * h
+	t.QuorumTimeout += StepsOfAWrite * h
+	t.Silence += 2 * h
+	t.ElectionTimeout += 2 * h
+	return t
+}
+
 // A replica's anchor is written to its file, synced, and copied to the archive with these rests in between. Each flush of the log syncs it too.
 const (
 	AnchorWritePause   = 5 * time.Millisecond

@@ -59,6 +59,8 @@ type Stage struct {
 	due      []*read
 	dueOrder fair.Order[*read]
 	pace     pace
+	// The pauses that the driver and the replica ask for.
+	stretched, hold time.Duration
 
 	unreported, unnoted int // Bytes.
 	messages            []Message
@@ -92,6 +94,8 @@ func New(config Config) *Stage {
 // Step takes in orders. A driver should step all that it has at hand, and then call Flush.
 func (s *Stage) Step(now time.Duration, orders *Orders) {
 	s.now, s.stamp, s.stampedAt = now, orders.Stamp, now
+	s.hold = orders.Hold
+	s.setPause()
 	for _, order := range orders.List {
 		switch order := order.(type) {
 		case Committed:

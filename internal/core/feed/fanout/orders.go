@@ -10,6 +10,7 @@ import (
 type Orders struct {
 	List  []Order
 	Stamp Stamp
+	Hold  time.Duration // It takes the place of Config.Pause if it is longer. See strain.Gauge.
 }
 
 // Bytes is about how much memory the orders keep in use.

@@ -52,11 +52,14 @@ type Baseline struct {
 	Sync           time.Duration
 	LossRate       LossRate
 	Stalled        StallShare
+	Hiccup         time.Duration // Every step of a write may wait this long for a processor.
 }
 
 // Limit is the longest latency that is not much slower than the baseline. A write takes two round trips by way of a
 // follower, and may wait for one sync before its own begins.
-func (b Baseline) Limit() time.Duration { return 2*(b.RoundTrip+b.Sync) + margin }
+func (b Baseline) Limit() time.Duration {
+	return 2*(b.RoundTrip+b.Sync) + timing.StepsOfAWrite*b.Hiccup + margin
+}
 
 // IsFarSlowerDisk reports whether a disk that takes this long is slower than a majority's by more than sharing a load explains.
 func (b Baseline) IsFarSlowerDisk(sync time.Duration) bool {
@@ -64,7 +67,9 @@ func (b Baseline) IsFarSlowerDisk(sync time.Duration) bool {
 }
 
 // IsDistant reports whether the usual round trip to a replica is much longer than that to a majority.
-func (b Baseline) IsDistant(usual time.Duration) bool { return usual > 2*b.UsualRoundTrip+margin }
+func (b Baseline) IsDistant(usual time.Duration) bool {
+	return usual > 2*(b.UsualRoundTrip+b.Hiccup)+margin
+}
 
 // Observation is what a replica knows about its leader at one moment.
 type Observation struct {
@@ -89,6 +94,8 @@ type Observation struct {
 	Stalled StallShare
 	// TurnTime is the leader's Turns.Usual.
 	TurnTime time.Duration
+	// Backlogged says that writes are queueing at the leader.
+	Backlogged bool
 	// Every commit takes the leader's round trip to a majority, and the slowest sync in that majority. These may be worse than
 	// the baseline, if the leader cannot reach the best replicas.
 	QuorumRoundTrip, QuorumSync time.Duration
@@ -161,7 +168,11 @@ func (m *Monitor) Observe(now time.Duration, timers *timing.Timers, o Observatio
 	patience := timers.Patience + 2*o.Baseline.Sync
 	m.throughput.observe(now, o.ReplicatedBytes)
 	diskBound := o.Baseline.Sync >= slowSync && now-m.throughput.movedAt < patience
-	loaded := !o.Full && (diskBound || !o.Starting && m.throughput.nearPeak(m.loadBytes, o.Lossy))
+	leastLoad := m.loadBytes
+	if o.Backlogged && o.TurnTime >= timers.Heartbeat/4 {
+		leastLoad = 1 // Writes that are costly enough fill a thread with few bytes.
+	}
+	loaded := !o.Full && (diskBound || !o.Starting && m.throughput.nearPeak(leastLoad, o.Lossy))
 	r.busy = loaded && now-m.throughput.movedAt < 2*timers.PeerStatus
 
 	// A probe's delay is expected to reach this just before the next answer comes.

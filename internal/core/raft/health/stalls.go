@@ -24,6 +24,8 @@ func (s StallShare) IsFarAbove(usual StallShare) bool {
 type Stalls struct {
 	elapsed, stalled time.Duration // Since the last sample.
 	samples          [5]StallShare // The newest first.
+	// longest is the longest stall since the last sample, and then in each of the second or so before.
+	longest [16]time.Duration
 }
 
 // Step takes the time since the replica last looked at its clock.
@@ -31,6 +33,7 @@ func (s *Stalls) Step(step time.Duration) {
 	s.elapsed += step
 	if step >= longStep {
 		s.stalled += step
+		s.longest[0] = max(s.longest[0], step)
 	}
 }
 
@@ -39,6 +42,15 @@ func (s *Stalls) Sample() {
 	copy(s.samples[1:], s.samples[:])
 	s.samples[0] = StallShare(s.stalled / max(s.elapsed/100, 1))
 	s.elapsed, s.stalled = 0, 0
+	copy(s.longest[1:], s.longest[:])
+	s.longest[0] = 0
+}
+
+// Hiccup is the second longest of the latest stalls, since one freeze says nothing of what is to come.
+func (s *Stalls) Hiccup() time.Duration {
+	sorted := s.longest
+	slices.Sort(sorted[:])
+	return sorted[len(sorted)-2]
 }
 
 // Usual is the median of the latest samples. One freeze, however long, is only one of them.

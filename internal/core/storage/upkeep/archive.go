@@ -10,6 +10,7 @@ import (
 	"tideline/internal/core/state"
 	"tideline/internal/core/storage/hashtree"
 	"tideline/internal/core/storage/store"
+	"tideline/internal/core/strain"
 	"tideline/internal/core/wire"
 )
 
@@ -28,8 +29,7 @@ type archiving struct {
 	orders   []*order // For consecutive segments.
 	turn     int
 	failures int // Since the last upload that succeeded.
-	// pressedUntil is shortly after the last sign of a backlog.
-	pressedUntil time.Duration
+	budget   strain.Budget
 	// recorded is what this leader has proposed, which may not be committed yet.
 	recordedArchived, recordedDeleted wire.Segment
 

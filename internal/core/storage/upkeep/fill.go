@@ -9,6 +9,7 @@ import (
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/storage/store"
+	"tideline/internal/core/strain"
 	"tideline/internal/core/wire"
 )
 
@@ -20,17 +21,15 @@ type repairer struct {
 	*shared
 	owner *Upkeep
 
-	fillers     []*filler
-	allowance   int64 // Bytes that may be fetched now.
-	allowanceAt time.Duration
-	grown       int64 // What the log has grown by since then.
-	hadGap      bool
-	serving     int
-	putOff      []putOffFetch
-	serveAt     time.Duration // When the first of those is served, at the latest.
-	fetches     uint64        // How many have been sent.
-	patience    fetchPatience
-	refusal     *refusal
+	fillers  []*filler
+	budget   strain.Budget
+	hadGap   bool
+	serving  int
+	putOff   []putOffFetch
+	serveAt  time.Duration // When the first of those is served, at the latest.
+	fetches  uint64        // How many have been sent.
+	patience fetchPatience
+	refusal  *refusal
 }
 
 // refusal is a read that met a gap. Its client tries other replicas, but each of them may be filling in too.
@@ -171,9 +170,9 @@ func (f *repairer) step(w *filler) {
 		})
 	case from == lastResort:
 		f.takeDoubted(w)
-	case f.allowance <= 0:
+	case f.budget.Bytes <= 0:
 	case from == archiveSource:
-		f.allowance -= int64(stepBytes)
+		f.budget.Bytes -= int64(stepBytes)
 		reader := f.owner.archiveReader()
 		w.archive = &reader
 		f.startWriting(w, notice.FilledFromArchive, func(devices store.Devices) []wire.Frame {
@@ -205,7 +204,7 @@ func (f *repairer) receiveFetched(from wire.NodeID, fetched *wire.Fetched) {
 			break
 		}
 		next = frames[i].End()
-		f.allowance -= int64(frames[i].SlotBytes())
+		f.budget.Bytes -= int64(frames[i].SlotBytes())
 	}
 	if len(frames) == 0 {
 		w.doubt.hear(from, fetched)

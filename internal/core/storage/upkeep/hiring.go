@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline/internal/core/storage/store"
+	"tideline/internal/core/strain"
 	"tideline/internal/core/wire"
 )
 
@@ -18,35 +19,27 @@ const (
 	leastFillers, mostFillers, fillerChunksPerSecond = 3, 8, 64
 	// maxFillers includes those that are stuck because nobody in reach has their segment. They must not hold up the rest.
 	maxFillers = 32
-	// Unless a rate is set, filling is paced so that it leaves the disk and network to live traffic, and yet outruns that traffic:
-	// it may use a fixed number of chunks a second, and a multiple of what the log grows by.
-	fillChunksPerSecond, fillPerLiveByte = 200, 3
-	// The link may not carry that much. A follower that lost the live tail would need another snapshot and have another
-	// gap, so while the tail comes late, filling slows to this.
-	strainedChunksPerSecond = 25
 	// A segment that has been refused to a reader for readerPatience retries is filled out of turn.
 	readerPatience = 8
 )
 
+// pace follows the load, unless a rate is set. That holds back no filling that a vote may be waiting for, of which there is little.
 func (f *repairer) pace() {
-	chunkBytes := int64(f.config.ChunkBytes)
-	perSecond, most := cmp.Or(f.config.FillRate, fillChunksPerSecond*chunkBytes), 16*fillChunks*chunkBytes
+	work, most := strain.Repair, int64(16*fillChunks*f.config.ChunkBytes)
+	if f.HasGap() && f.LacksUnarchived() {
+		work = strain.Awaited
+	}
+	pace, set := f.Gauge.Pace(work), f.config.FillRate
 	switch {
-	case f.Node.Strained():
-		perSecond, most, f.grown = min(perSecond, strainedChunksPerSecond*chunkBytes), 1, 0
-	case f.config.FillRate == 0:
-	case f.config.HasArchive && f.LacksUnarchived(): // That is little, and a vote may be waiting for it.
-		perSecond = max(perSecond, fillChunksPerSecond*chunkBytes)
+	case f.Gauge.Pressure() == strain.Lagging:
+		pace.BytesPerSecond, most = min(pace.BytesPerSecond, cmp.Or(set, pace.BytesPerSecond)), 1
+	case set == 0:
+	case f.config.HasArchive && work == strain.Awaited:
+		pace.BytesPerSecond = max(pace.BytesPerSecond, set)
 	default:
-		f.grown = 0
+		pace = strain.Pace{BytesPerSecond: set}
 	}
-	// Short turns must not round a low rate down to nothing.
-	elapsed := min(f.now-f.allowanceAt, time.Second).Truncate(time.Millisecond)
-	if f.allowanceAt += elapsed; elapsed == time.Second {
-		f.allowanceAt = f.now
-	}
-	earned := elapsed.Milliseconds()*perSecond/1000 + fillPerLiveByte*f.grown
-	f.allowance, f.grown = min(f.allowance+earned, most), 0
+	f.budget.Earn(f.Gauge, pace, most)
 }
 
 type putOffFetch struct {
@@ -62,9 +55,9 @@ func (f *repairer) receiveFetch(from wire.NodeID, fetch *wire.Fetch) {
 // servePutOff has a node whose own tail comes late serve others no faster than it would fill. Or it would lose the tail too, and one node's
 // gap would spread to all.
 func (f *repairer) servePutOff() {
-	for len(f.putOff) > f.config.ServedFetches || len(f.putOff) > 0 && (f.now >= f.serveAt || !f.Node.Strained()) {
-		first := f.putOff[0]
-		f.putOff, f.serveAt = f.putOff[1:], f.now+fillChunks*time.Second/strainedChunksPerSecond
+	for len(f.putOff) > f.config.ServedFetches || len(f.putOff) > 0 && (f.now >= f.serveAt || f.Gauge.Pressure() != strain.Lagging) {
+		first, rate := f.putOff[0], f.Gauge.Pace(strain.Repair).BytesPerSecond
+		f.putOff, f.serveAt = f.putOff[1:], f.now+time.Duration(fillChunks*f.config.ChunkBytes)*time.Second/time.Duration(rate)
 		f.serveFetch(first.from, first.Fetch)
 	}
 }

@@ -4,14 +4,15 @@ import (
 	"time"
 
 	"tideline/internal/core/storage/store"
+	"tideline/internal/core/strain"
 	"tideline/internal/core/wire"
 )
 
 const (
 	// orderPatience is how long one replica gets to upload a segment, in retries.
 	orderPatience = 300
-	// While more than backlogChunks are uncommitted, the uploads of up to mostPutOff segments can wait.
-	backlogChunks, mostPutOff = 16, 32
+	// While writes are queueing, the uploads of up to mostPutOff segments can wait.
+	mostPutOff = 32
 	// mostUploads bounds a replica's uploads when its segments are small.
 	mostUploads = store.MostUploadsAhead / 4
 	// After outageFailures in a row only the oldest few segments are tried. Each try reads and hashes a whole segment, so to go on with
@@ -54,6 +55,7 @@ func (u *Upkeep) orderUploads() {
 		}
 		a.orders = append(a.orders, &order{segment: next})
 	}
+	a.budget.Earn(u.Gauge, u.Gauge.Pace(strain.Upload), int64(u.config.SegmentBytes))
 	for i, o := range a.orders {
 		isPutOff := o.to == 0 && i >= store.UploadsAhead && a.failures >= outageFailures
 		if o.verified || isPutOff || u.now < o.remindAt || !u.readyToUpload(o.segment) {
@@ -62,7 +64,7 @@ func (u *Upkeep) orderUploads() {
 		if u.now-o.heardAt > 4*u.config.Retry || u.now-o.givenAt > orderPatience*u.config.Retry {
 			o.to = 0
 		}
-		if o.to == 0 && !u.assign(o) {
+		if o.to == 0 && !(u.canAffordUpload() && u.assign(o)) {
 			o.remindAt = u.now + u.config.Retry/32
 			continue
 		}
@@ -70,6 +72,19 @@ func (u *Upkeep) orderUploads() {
 		o.remindAt = u.now + min(max(u.now-o.givenAt, u.config.Retry/32), u.config.Retry/4)
 		u.tell(o.to, &wire.ArchiveOrder{Segment: o.segment})
 	}
+}
+
+// canAffordUpload holds a backlog to its pace, unless the disks are waiting for the room.
+func (u *Upkeep) canAffordUpload() bool {
+	if u.archiving.budget.Bytes > 0 || u.Node.Space.IsExhausted() {
+		return true
+	}
+	u.Gauge.Crave()
+	return false
+}
+
+func (u *Upkeep) bytesOf(o *order) int64 {
+	return u.State.BytesIn(o.segment, o.segment+1, u.config.SegmentBytes)
 }
 
 // assign reports whether any replica had room. The leader takes a turn only after a follower has failed, or if it is alone.
@@ -82,6 +97,7 @@ func (u *Upkeep) assign(o *order) bool {
 		a.turn++
 		if id := candidates[a.turn%len(candidates)]; a.loadOf(id) < u.maxUploads() {
 			o.to, o.givenAt, o.heardAt = id, u.now, u.now
+			a.budget.Bytes -= u.bytesOf(o)
 			return true
 		}
 	}
@@ -100,14 +116,14 @@ func (a *archiving) loadOf(id wire.NodeID) (count int) {
 // uploadCanWait leaves the disks and the network to a backlog of appends, for as long as the archive stays well ahead of
 // what the replicas want to drop.
 func (u *Upkeep) uploadCanWait(segment wire.Segment) bool {
-	if _, uncommitted := u.Node.Log().Uncommitted(); uncommitted > backlogChunks*u.config.ChunkBytes {
-		u.archiving.pressedUntil = u.now + u.config.Retry
+	if u.Gauge.Pressure() == strain.Calm || u.Node.Space.IsExhausted() || u.ArchiveIsLate() {
+		return false
 	}
 	slack := int64(mostPutOff)
 	if u.config.RetainBytes > 0 {
 		slack = min(slack, u.config.RetainBytes/int64(u.config.SegmentBytes)*3/4)
 	}
-	return u.now < u.archiving.pressedUntil && !u.Node.Space.IsExhausted() && int64(u.State.LogID.End.Segment()-segment) < slack
+	return int64(u.State.LogID.End.Segment()-segment) < slack
 }
 
 // ArchiveIsLate reports whether the archive has yielded to the log for as long as it may: its lag is near the limit, or it is about to
@@ -130,6 +146,7 @@ func (u *Upkeep) receiveReport(from wire.NodeID, report *wire.ArchiveReport) {
 		case from == o.to && report.Failed:
 			o.to, o.remindAt = 0, u.now+u.config.Retry
 			u.archiving.failures++
+			u.archiving.budget.Bytes += u.bytesOf(o)
 		case from == o.to:
 			o.heardAt = u.now
 		}

@@ -30,6 +30,7 @@ import (
 	"tideline/internal/core/storage/coldrows"
 	"tideline/internal/core/storage/scrub"
 	"tideline/internal/core/storage/store"
+	"tideline/internal/core/strain"
 	"tideline/internal/core/wire"
 )
 
@@ -79,6 +80,7 @@ type Parts struct {
 	Random *rand.Rand
 	Ages   Ages
 	Rows   *coldrows.Keeper
+	Gauge  *strain.Gauge
 	// Leapt is called when a snapshot has replaced the content of State.
 	Leapt func()
 }
@@ -152,7 +154,6 @@ func (u *Upkeep) SetTime(now time.Duration) {
 
 // Applied notes that the state has applied a frame.
 func (u *Upkeep) Applied(frame wire.Frame) {
-	u.repairer.grown += int64(frame.SlotBytes())
 	if u.config.HasArchive {
 		u.changes.note(frame, u.now, u.Node.Conditions.Wall)
 		u.changes.forget(u.nextToArchive())

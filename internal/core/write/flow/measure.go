@@ -6,20 +6,35 @@ import "time"
 func (w *Window) Measure(now time.Duration, flight Flight) {
 	s := sample{latency: now - flight.SentAt, inFlight: flight.Ahead + flight.Bytes}
 	w.latency = smooth(w.latency, s.latency)
+	if s.latency < generousDelay {
+		const smoothing = 64
+		w.promptRate += (int64(s.inFlight)*1000/max(s.latency.Microseconds(), 1) - w.promptRate) / smoothing
+	}
 	w.reviseBaseline(s.latency, (flight.Ahead+w.all.inFlight)/2)
 
 	// A long path may have half as much again in its queue, as it needs to ride out its own jitter.
 	onLongPath := w.baseline * 3 / 2
 	// A disk that is slow for others' reasons is no quicker for being sent less, so its time is not counted as a queue.
-	wanted := max(onLongPath, w.pathTime*3/2, w.pathTime+generousDelay)
+	// Nor is the wait for the sync before a flight's own.
+	wanted := max(onLongPath, w.pathTime*3/2+w.syncTime, w.pathTime+generousDelay)
 	w.all.approach(w.all.target(s, wanted, 0), flight.Bytes, w.smallest(), w.most)
 	w.large.measure(s, flight, w.usual, w.most)
 	w.drainStandingQueue(now, s)
 }
 
-// SetPathTime says how long a flight takes with no queue, if that is known by other means. The window would otherwise
+// SetPathTime says how long a flight takes with no queue, and how much of that is a sync. The window would otherwise
 // find out that its path had become long only by shrinking until nearly nothing was in flight.
-func (w *Window) SetPathTime(pathTime time.Duration) { w.pathTime = pathTime }
+func (w *Window) SetPathTime(pathTime, syncTime time.Duration) {
+	w.pathTime, w.syncTime = pathTime, syncTime
+	// When the disks become slow, the same rate needs more in flight. To find that out by trial would take many of their round trips.
+	switch {
+	case syncTime < generousDelay:
+		w.coveredSync = 0
+	case syncTime > w.coveredSync:
+		w.coveredSync = syncTime * 5 / 4
+		w.all.size = max(w.all.size, int(min(w.promptRate*2*w.coveredSync.Milliseconds(), int64(w.most))))
+	}
+}
 
 // MeasureLate raises the latency at once, for an answer that came after the sender had given up on it.
 func (w *Window) MeasureLate(latency time.Duration) { w.latency = max(w.latency, latency) }

@@ -132,7 +132,9 @@ func (p *Proxy[Ticket]) Redirect(now time.Duration, to Run, oldIsAlive bool) boo
 func (p *Proxy[Ticket]) LeaderChanged() { p.leaderTime = 0 }
 
 // SetPathTime is flow.Window's.
-func (p *Proxy[Ticket]) SetPathTime(pathTime time.Duration) { p.window.SetPathTime(pathTime) }
+func (p *Proxy[Ticket]) SetPathTime(pathTime time.Duration) {
+	p.window.SetPathTime(pathTime, p.syncTime)
+}
 
 // SetSyncTime says how long a write and its sync are taking on a majority's disks.
 func (p *Proxy[Ticket]) SetSyncTime(syncTime time.Duration) { p.syncTime = syncTime }
