@@ -150,6 +150,7 @@ type effort struct {
 
 // TurnEnded tells the node how long the driver took over its last round of events and their effects.
 func (n *Node) TurnEnded(took time.Duration) {
+	n.judge.stalls.TurnEnded(took)
 	if l, leads := n.role.(*leader); leads {
 		_, uncommitted := l.log.Uncommitted()
 		bytes := 2*int(l.replicatedBytes) + uncommitted

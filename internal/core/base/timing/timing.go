@@ -122,8 +122,8 @@ const StepsOfAWrite = 6
 // Starved is these timers for a majority whose machines keep stalling for so long at a time. No other leader would be quicker, and
 // an election would only add to their load. One or two such machines change nothing.
 func (t Timers) Starved(hiccup time.Duration) Timers {
-	const longestHiccup = 500 * millisecond
-	h := min(hiccup, longestHiccup)
+	const forgiven, longest = 50 * millisecond, 500 * millisecond
+	h := clamp(hiccup-forgiven, 0, longest)
 	t.Patience += StepsOfAWrite * h
 	t.QuorumTimeout += StepsOfAWrite * h
 	t.Silence += 2 * h

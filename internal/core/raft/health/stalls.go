@@ -8,6 +8,7 @@ import (
 const (
 	// A replica that is running looks at its clock every 20 ms at least. A step of longStep or more is a stall.
 	longStep = 60 * time.Millisecond
+	longTurn = 5 * time.Millisecond
 	// A replica is starved if it is stalled for this percentage of the time, and also for stallFactor times as much as is usual.
 	starvedPercent, stallFactor = 60, 4
 )
@@ -34,6 +35,13 @@ func (s *Stalls) Step(step time.Duration) {
 	if step >= longStep {
 		s.stalled += step
 		s.longest[0] = max(s.longest[0], step)
+	}
+}
+
+// TurnEnded takes how long a turn took. One that is far longer than any work explains was kept waiting for a processor.
+func (s *Stalls) TurnEnded(took time.Duration) {
+	if took >= longTurn {
+		s.longest[0] = max(s.longest[0], took)
 	}
 }
 

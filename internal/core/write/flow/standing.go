@@ -10,6 +10,8 @@ const (
 	standingPeriod = 20 * time.Millisecond
 	// standingDelay is what the quickest flight may take beyond twice the path's time.
 	standingDelay = 3 * time.Millisecond
+	// overloadMemory outlasts a lull in the backlog. Otherwise that would end the limit, and the queue would move behind the fair one again.
+	overloadMemory = 500 * time.Millisecond
 )
 
 // standing is the limit that holds in an overload. It moves the part of the queue that never drains out of the shared path, and
@@ -25,10 +27,14 @@ type standing struct {
 
 // SetOverloaded says whether a backlog is waiting, which light writers would pass.
 func (w *Window) SetOverloaded(now time.Duration, isOverloaded bool) {
-	if !isOverloaded {
-		w.standing.size = 0
-	} else if w.standing.size == 0 {
+	switch {
+	case isOverloaded && w.standing.size == 0:
 		w.standing.begin(now, w.most)
+		fallthrough
+	case isOverloaded:
+		w.overloadedAt = now
+	case now-w.overloadedAt >= overloadMemory:
+		w.standing.size = 0
 	}
 }
 
