@@ -177,6 +177,11 @@ func TestAMessageWithAFlippedBitOrCutShortIsRefused(t *testing.T) {
 		if status, isStatus := message.(*Status); isStatus {
 			data = data[:len(data)-len(Marshal(nil, &status.Releases))] // The release before does not send these.
 		}
+		if envelope, isEnvelope := message.(*Envelope); isEnvelope {
+			if status, isStatus := envelope.Body.(*PeerStatus); isStatus { // The release before does not send these two.
+				data = data[:len(data)-len(binary.AppendUvarint(binary.AppendUvarint(nil, status.Hiccup), status.Backlog))]
+			}
+		}
 		if _, isPong := message.(*Pong); isPong {
 			data = data[:len(data)-1] // An older release does not send its last field.
 		}

@@ -6,10 +6,7 @@ import "time"
 func (w *Window) Measure(now time.Duration, flight Flight) {
 	s := sample{latency: now - flight.SentAt, inFlight: flight.Ahead + flight.Bytes}
 	w.latency = smooth(w.latency, s.latency)
-	if s.latency < generousDelay {
-		const smoothing = 64
-		w.promptRate += (int64(s.inFlight)*1000/max(s.latency.Microseconds(), 1) - w.promptRate) / smoothing
-	}
+	w.peak.observe(now, flight.Bytes)
 	w.reviseBaseline(s.latency, (flight.Ahead+w.all.inFlight)/2)
 
 	// A long path may have half as much again in its queue, as it needs to ride out its own jitter.
@@ -20,20 +17,6 @@ func (w *Window) Measure(now time.Duration, flight Flight) {
 	w.all.approach(w.all.target(s, wanted, 0), flight.Bytes, w.smallest(), w.most)
 	w.large.measure(s, flight, w.usual, w.most)
 	w.drainStandingQueue(now, s)
-}
-
-// SetPathTime says how long a flight takes with no queue, and how much of that is a sync. The window would otherwise
-// find out that its path had become long only by shrinking until nearly nothing was in flight.
-func (w *Window) SetPathTime(pathTime, syncTime time.Duration) {
-	w.pathTime, w.syncTime = pathTime, syncTime
-	// When the disks become slow, the same rate needs more in flight. To find that out by trial would take many of their round trips.
-	switch {
-	case syncTime < generousDelay:
-		w.coveredSync = 0
-	case syncTime > w.coveredSync:
-		w.coveredSync = syncTime * 5 / 4
-		w.all.size = max(w.all.size, int(min(w.promptRate*2*w.coveredSync.Milliseconds(), int64(w.most))))
-	}
 }
 
 // MeasureLate raises the latency at once, for an answer that came after the sender had given up on it.
@@ -71,7 +54,7 @@ func (w *Window) reviseBaseline(latency time.Duration, company int) {
 	switch {
 	case w.baseline == 0, long && company <= 2*w.smallest():
 		w.baseline = latency
-	case !long && company <= w.usual+w.smallest():
+	case !long && company <= w.usual+w.smallest() && w.standing.size <= w.usual: // In an overload, little company may be only a lull.
 		w.baseline = smooth(w.baseline, latency)
 	default:
 		w.baseline = min(w.baseline, max(w.latency, latency))
