@@ -78,9 +78,16 @@ ROUNDS ?= doctored all
 promises: build
 	test/promises/run $(ROUNDS)
 
+# The model under overload on fresh seeds, and with bugs planted in the policy. 200 seeds take about two hours of processor time.
+OVERLOAD_SEEDS ?= 200
+overload:
+	TIDELINE_OVERLOAD_SEEDS=1 TIDELINE_OVERLOAD_BUGS=1 go test -count 1 -run '^TestTheModelCatchesBugsInThePolicy$$' ./internal/tools/perf
+	TIDELINE_OVERLOAD_SEEDS=$(OVERLOAD_SEEDS) TIDELINE_OVERLOAD_FIRST=$$(date +%s) go test -count 1 -timeout 3h \
+		-run "^($$(sed -n 's/^func \(Test[A-Za-z]*\).*/\1/p' internal/tools/perf/overload_test.go | paste -sd '|' -))$$" ./internal/tools/perf
+
 # The slow tests of known outages and of a hostile user. They need root, four idle cores, 5 GB and 20,000 open files, and are no
 # part of `make test`.
-.PHONY: outages attack
+.PHONY: outages attack overload
 outages:
 	TIDELINE_OUTAGES=1 go test -count 1 -v -run '^TestAReaderCatchesUpOnBusyDisks$$' ./internal/tools/perf
 	TIDELINE_OUTAGES=1 go test -count 1 -v -run '^(TestAFaultSetsOffNoStormOfHandshakes|TestStarvedNodesHoldUpNoReader)$$' ./test

@@ -305,7 +305,7 @@ func (r *Replica) setTime(now Now) {
 
 func (r *Replica) reportConditions(wall int64) {
 	r.node.Conditions = raft.Conditions{
-		Readers: r.feed.Readers(), Backlog: r.router.backlog(),
+		Readers: r.feed.Readers(), Backlog: r.gauge.Backlog(),
 		Wall: wall, DiskFull: r.store.Full(),
 		SyncTime: r.store.SyncTime(r.now), DiskHung: r.store.Waited(r.now) > r.config.Timing.DiskTimeout,
 		NoReserve: !r.store.HasReserve(), Room: r.store.Room(), FreeFiles: r.diskShare.freeFiles(), Rationed: r.store.Rationed(),

@@ -8,8 +8,7 @@ import "time"
 // A sync takes longer when the disk has become slow, and also when it has been given too much. Only the first calls for more in
 // flight, and only then does the rate fall. To believe the second would feed itself, until all that may be in flight was.
 func (w *Window) SetPathTime(pathTime, syncTime time.Duration) {
-	keepsItsRate := int64(w.all.inFlight) >= w.peak.bytesIn(syncTime)/2
-	if w.standing.size != 0 && keepsItsRate && syncTime > w.syncTime {
+	if w.standing.size != 0 && w.peak.isKept(w.overloadedAt) && syncTime > w.syncTime {
 		pathTime, syncTime = pathTime-syncTime+w.syncTime, w.syncTime
 	}
 	w.pathTime, w.syncTime = pathTime, syncTime
@@ -27,17 +26,23 @@ func (w *Window) SetPathTime(pathTime, syncTime time.Duration) {
 
 // peakRate is the most that the path has lately carried, in bytes a millisecond. It halves in about ten seconds.
 type peakRate struct {
-	highest  int64
-	periodAt time.Duration
-	bytes    int
+	latest, highest   int64
+	periodAt, movedAt time.Duration
+	bytes             int
 }
 
 func (p *peakRate) observe(now time.Duration, bytes int) {
 	const period, fadeBy = 250 * time.Millisecond, 64
-	if p.bytes += bytes; now-p.periodAt >= period {
-		p.highest = max(p.highest-p.highest/fadeBy, int64(p.bytes)/(now-p.periodAt).Milliseconds())
+	if p.bytes, p.movedAt = p.bytes+bytes, now; now-p.periodAt >= period {
+		p.latest = int64(p.bytes) / (now - p.periodAt).Milliseconds()
+		p.highest = max(p.highest-p.highest/fadeBy, p.latest)
 		p.periodAt, p.bytes = now, 0
 	}
+}
+
+// isKept reports whether the path was carrying half of that at a moment.
+func (p *peakRate) isKept(at time.Duration) bool {
+	return at-p.movedAt < 2*generousDelay && p.latest >= p.highest/2
 }
 
 func (p *peakRate) bytesIn(span time.Duration) int64 { return p.highest * span.Microseconds() / 1000 }
