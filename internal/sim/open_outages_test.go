@@ -168,10 +168,11 @@ func TestAppendsResumeThroughARelayBetweenDistantSites(t *testing.T) {
 	replaysMiss(t, knownbug.Sometimes(t, "H7"), failure.Check(audit.Resumes), "relay-between-distant-sites")
 }
 
-// A follower that the majority needs is some 300 frames behind. Its window holds two, and it must flush them before it gets more.
+// A follower that the majority needs is some 300 frames behind. Its usual window holds two.
 func TestAFollowerCatchesUpInTimeThroughATinyWindow(t *testing.T) {
 	t.Parallel()
-	replaysMiss(t, knownbug.Sometimes(t, "H7"), failure.Check(audit.Resumes), "catch-up-by-repairs")
+	written := loadPlan(t, "catch-up-by-repairs")
+	mustPass(t, sweep.Options{First: written.Seed, Last: written.Seed, Plan: written.WithSeed, Workers: 1})
 }
 
 // The first of these seeds showed it first. Its follower lacked the bundles too, and waited for them before each repair.

@@ -26,9 +26,11 @@ type Config struct {
 
 	SegmentBytes int
 	// FileBytes is the room that a disk reserves for a segment.
-	FileBytes    int
-	WindowBytes  int
-	MessageBytes int
+	FileBytes   int
+	WindowBytes int
+	// AwaitedWindowBytes is for a follower whose catching up commits are waiting for. It has the memory for that.
+	AwaitedWindowBytes int
+	MessageBytes       int
 	// JoinedAt is where the latest snapshot that replaced the log ends, or 0. It comes from the disk.
 	JoinedAt wire.Position
 	// Anchored is the last frame that an earlier run is known to have acknowledged. It does not come from the data disk.

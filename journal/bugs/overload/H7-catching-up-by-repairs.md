@@ -1,5 +1,7 @@
 # H7: a follower caught up one repair at a time
 
+**Current.** A follower that commits wait for has a larger window, which took the plan from 17 misses in 120 seeds to none.
+
 2027-01-05
 
 **How it showed.** `tideline sim --rescues --seed 7027011`, at `1db53ef`, missed promise 5. The majority needed a follower that was some 200 frames behind.
@@ -20,3 +22,9 @@ window waits for a flush of about 25 ms. With a window of 32 KiB none of the 60 
 
 No cure was tried. The window is what bounds a follower's unsynced frames, so to send more before it has flushed needs another kind of acknowledgement, and so another protocol.
 This plan's cache holds 196 windows. A real one holds at most 12, and more only beside a large state, and a follower that is further behind gets a snapshot instead.
+
+## 2027-01-10: cured by the policy for overload
+
+That last guess was wrong: no other acknowledgement is needed. A follower already has memory for twice the leader's uncommitted bytes, and only its window kept it from being used.
+One that is behind the commit, while no majority is ahead of it, now gets that many bytes as its window (`windowOf` in `raft/progress.go`): 32 MiB in place of 16 in a real replica.
+The plan missed in 17 of 120 seeds just before, and in none after. The longest wait was 4.4 s.
