@@ -146,7 +146,7 @@ func isCarried(base packs.Base, floor wire.Position) bool { return base.FloorUnd
 
 // mustCarry goes by the leader's last order.
 func (c *Cleaner) mustCarry(policy topicconfig.Policy) bool {
-	return c.order.Horizon > 0 && policy.PromisedMillis > c.order.KeptMillis
+	return len(c.State.ArchiveTerms) > 0 && policy.PromisedMillis > c.order.KeptMillis
 }
 
 // carry begins a pass if the rule is about to reach what a partition needs. That copies only what the next order would not leave alone.

@@ -8,6 +8,7 @@
 //   - collection.go takes the whole log's start through its stages: sample.go judges whether enough of it is dead, and collect.go is
 //     the job that copies the rest. Its segments are then deleted as under any rule, by package upkeep.
 //   - carry.go keeps the archive's rule from the topics that outlive it, until they have been copied out of its way.
+//     gather.go brings their batches together beforehand.
 //   - room.go says how much may be copied, and what happens when the disks run short.
 //
 // status.go says how far all of that has come, and what it waits for.
@@ -45,6 +46,7 @@ type Config struct {
 	HasArchive bool
 	Retains    bool // The disks drop old segments by themselves.
 
+	RetainBytes             int64 // What this disk keeps of an archived log, or 0 for all.
 	SegmentBytes, PackBytes int
 	Keys                    int // That one compaction holds in memory.
 	// TaintedSegments is how far beyond the log's end any node may have a file with bytes of the log so far.

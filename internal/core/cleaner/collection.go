@@ -111,7 +111,7 @@ func (k *collection) gatherFates(c *Cleaner, cut wire.Position) bool {
 			return true
 		case !found:
 			return false
-		case base.Began < cut && base.Tree.End.Index > 0:
+		case base.Oldest < cut && base.Tree.End.Index > 0:
 			k.resumeAt, k.awaitedBase = 0, stream
 			return false
 		}

@@ -128,21 +128,24 @@ func (c *compactor) noteKeys(source *memo) error {
 	return err
 }
 
-// bound looks for the first entry that the new base would lack. If it cannot tell, the old base's cover holds for the new one too.
+// bound looks for the first entry that the new base would lack. If it cannot tell, the new one reaches as far as the old.
 func (c *compactor) bound(source *memo) error {
-	c.end, c.rebase.Covers = max(c.rebase.CleanIndex, c.old.Tree.End.Index), c.writer.Template.Began
+	c.end, c.rebase.Reaches = max(c.rebase.CleanIndex, c.old.Tree.End.Index), c.writer.Template.Began
 	walker := packs.Walker{Source: source, StandIns: c.made}
 	err := walker.Walk(&c.view, func(end index.Place) bool { return end.Index > c.end && end.Offset > c.start }, func(item packs.Item) bool {
 		if item.Cause != wire.CauseDeleted {
-			c.rebase.Covers = item.Was
+			c.rebase.Reaches = item.Was
 		}
 		return item.Cause == wire.CauseDeleted
 	})
 	if err != nil {
-		c.rebase.Covers = c.old.Covers
+		c.rebase.Reaches = c.old.Reaches
 	}
-	if c.phase = writing; c.rebase.Covers < c.mustCover {
-		c.end, c.rebase.Covers = c.view.Tree.End.Index, c.writer.Template.Began
+	if c.phase = writing; c.rebase.Reaches < c.mustCover {
+		c.end, c.rebase.Reaches = c.view.Tree.End.Index, c.writer.Template.Began
+	}
+	if c.rebase.Covers = c.rebase.Reaches; c.writer.Template.Extends != 0 {
+		c.rebase.Covers = min(c.rebase.Covers, c.old.Oldest)
 	}
 	return nil
 }

@@ -57,7 +57,7 @@ func (m *compaction) advance(c *Cleaner) {
 		m.checkBases(c)
 	case awaited != "":
 		m.begin(c, awaited, topicconfig.Policy{})
-	case c.now >= m.resumeAt && (c.State.Topics.HasCompacted() || c.order.Horizon > 0):
+	case c.now >= m.resumeAt && (c.State.Topics.HasCompacted() || len(c.State.ArchiveTerms) > 0):
 		m.sweep(c)
 	}
 }
@@ -75,13 +75,20 @@ func (m *compaction) sweep(c *Cleaner) {
 			if rows >= sliceRows || m.pass != nil || m.probing {
 				return
 			}
-			stream := wire.PartitionStream(name, m.partition)
-			if hasBegun := c.mustCarry(policy) && m.carry(c, stream, policy); !hasBegun && policy.Compacted {
-				m.consider(c, stream, policy)
-			}
+			m.visit(c, wire.PartitionStream(name, m.partition), policy)
 			m.partition++
 		}
 		m.slot, m.partition = m.slot+1, 0
+	}
+}
+
+// visit begins a pass if a partition is due for any.
+func (m *compaction) visit(c *Cleaner, stream string, policy topicconfig.Policy) {
+	if c.mustCarry(policy) && (m.carry(c, stream, policy) || m.gather(c, stream, policy)) {
+		return
+	}
+	if policy.Compacted {
+		m.consider(c, stream, policy)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"tideline/internal/core/state"
 	"tideline/internal/core/storage/packs"
+	"tideline/internal/core/topicconfig"
 	"tideline/internal/core/wire"
 )
 
@@ -39,7 +40,7 @@ func (c *Cleaner) lead() {
 	}
 	if c.leading == nil || c.leading.term != c.Node.Term() {
 		c.leading = &leading{term: c.Node.Term(), worker: c.State.Cleaning.Collection.Worker, heardAt: c.now, reportedAt: c.now}
-		c.leading.cover = cover{sofar: noNeeds, levelAt: c.now}
+		c.leading.cover = cover{age: topicconfig.Unlimited, sofar: noNeeds, levelAt: c.now}
 	}
 	l := c.leading
 	if c.now < l.orderAt {
@@ -123,7 +124,7 @@ func (c *Cleaner) Propose(now time.Duration, planner *state.Planner, propose fun
 	if lane.take(); !fitsAFrame || !c.admits(&pack, planner) {
 		return false
 	}
-	if tree := &cleaning.PassOf(pack.Stream).Tree; pack.Number > 0 && tree.Loose() >= packs.Fanout && c.State.LogID.End >= lane.blockTo {
+	if tree := cleaning.TreeBefore(&pack, c.State.Base(pack.Stream)); tree.Loose() >= packs.Fanout && c.State.LogID.End >= lane.blockTo {
 		pack.Block = tree.Pack(packs.Fanout + 2*windowPacks)
 	}
 	if pack.Stream == "" && pack.Number == 0 && pack.Erasures > cleaning.Erasures.Collected {

@@ -32,7 +32,7 @@ func (c *Cleaner) roomForPacks() int64 {
 // mayUseLastRoom leaves a third of what the pass has written. So one that proves too large leaves room for a deletion, and for another try.
 func (c *Cleaner) mayUseLastRoom(pack *wire.Pack) bool {
 	cleaning, claim, written := &c.State.Cleaning, raft.ForUpkeep, int64(0)
-	if pack.Stream == "" || 0 < pack.Previous && pack.Previous < cleaning.Collection.Began {
+	if pack.Stream == "" || pack.Extends == 0 && 0 < pack.Previous && c.State.Base(pack.Stream).Oldest < cleaning.Collection.Began {
 		claim = raft.ForCollections // Of the whole log, or of a base that must move for that.
 	}
 	if claim == raft.ForCollections && !c.leading.copyFits {

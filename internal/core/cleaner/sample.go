@@ -123,7 +123,7 @@ func (s *sampling) weighPack(pack *wire.Pack) weight {
 		return s.base.scaledTo(int64(len(pack.Data)))
 	}
 	fate := s.fates.of(pack.Stream)
-	isInBase := fate.base != nil && pack.Pass == fate.base.Pass && fate.start < fate.compactedTo()
+	isInBase := fate.base != nil && cmp.Or(pack.Extends, pack.Pass) == fate.base.Root && fate.start < fate.compactedTo()
 	if isInBase || pack.Pass == s.cleaning.Compaction.Pass {
 		return weight{live: int64(len(pack.Data))}
 	}

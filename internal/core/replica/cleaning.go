@@ -16,7 +16,7 @@ func newCleaner(p *parts, random *rand.Rand) *cleaner.Cleaner {
 	uncommitted := 2*limits.UncommittedBytes/limits.SegmentBytes + 1
 	return cleaner.New(cleaner.Config{
 		Node: p.config.Node, HasArchive: p.config.HasArchive, Retains: p.config.retains(), Pause: p.config.Timing.CleanPause,
-		SegmentBytes: limits.SegmentBytes, PackBytes: limits.PackBytes, Keys: limits.CleanerKeys,
+		RetainBytes: p.config.RetainBytes, SegmentBytes: limits.SegmentBytes, PackBytes: limits.PackBytes, Keys: limits.CleanerKeys,
 		TaintedSegments: 1 + store.MostReused + uncommitted,
 	}, cleaner.Parts{
 		Node: p.node, State: p.state, Disk: p.upkeep, Rows: p.rows.Finder, Jobs: &p.jobs, Board: &p.board, Random: random, Present: p.keeper.Present,

@@ -49,7 +49,7 @@ func (s *State) BaseAt(slot int) (stream string, base packs.Base, found bool) {
 
 func applyPack(s *State, pack *wire.Pack, frame wire.Frame) {
 	c := &s.Cleaning
-	if c.Add(pack, frame); pack.Rebase == nil {
+	if c.Add(pack, s.Base(pack.Stream), frame); pack.Rebase == nil {
 		return
 	}
 	base := c.Finish(pack, s.Base(pack.Stream), frame.EndIndex())

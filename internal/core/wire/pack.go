@@ -23,6 +23,8 @@ type Pack struct {
 	Rebase         *Rebase
 	// IsTallied has the state count it as a copy, and note an erasure's cut. The leader sets it, and 122d1224 did neither.
 	IsTallied bool
+	// Extends, unless it is 0, has the pass add to its stream's base. It is the Pass that began that.
+	Extends uint64
 
 	DataAt, BlockAt int // Set by decoding: where those lie in the frame.
 }
@@ -34,10 +36,10 @@ type Rebase struct {
 	// Ripened says that the pass dropped the tombstones whose time had begun, so that the others' can begin.
 	Ripened bool
 	// The rest is for a stream, and 122d1224 lacks it. See packs.Base.
-	HasCover    bool
-	Covers      Position
-	CleanIndex  Index
-	CleanOffset Offset
+	HasCover        bool
+	Covers, Reaches Position
+	CleanIndex      Index
+	CleanOffset     Offset
 }
 
 // Compaction is what a topic's settings let the cleaner drop.
@@ -67,7 +69,7 @@ type CleanReport struct {
 
 // Size is no less than the encoding.
 func (p *Pack) Size() int {
-	const framing = 128
+	const framing = 192
 	return framing + len(p.Stream) + len(p.Owner) + len(p.Data) + len(p.Block)
 }
 
@@ -93,9 +95,14 @@ func (p *Pack) Fields(c *Codec) {
 	if c.Bytes(&p.Block); c.decoding {
 		p.BlockAt = c.at - len(p.Block)
 	}
-	isLast := p.Rebase != nil
-	if c.Flags(&isLast, &p.IsTallied); isLast && c.decoding {
+	isLast, extends := p.Rebase != nil, p.Extends != 0
+	if c.Flags(&isLast, &p.IsTallied, &extends); isLast && c.decoding {
 		p.Rebase = new(Rebase)
+	}
+	if extends {
+		Uint(c, &p.Extends)
+	} else if c.decoding {
+		p.Extends = 0
 	}
 	if isLast {
 		p.Rebase.Fields(c)
@@ -109,6 +116,7 @@ func (r *Rebase) Fields(c *Codec) {
 	Int(c, &r.Terms.LagMillis)
 	if Int(c, &r.Terms.TombstoneMillis); r.HasCover {
 		Uint(c, &r.Covers)
+		Uint(c, &r.Reaches)
 		Uint(c, &r.CleanIndex)
 		Uint(c, &r.CleanOffset)
 	}

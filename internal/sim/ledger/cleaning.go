@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"reflect"
 	"slices"
 	"strconv"
@@ -99,6 +100,9 @@ func (c *Cleaning) add(pack *wire.Pack, frame *sealed) {
 		}
 	}
 	sofar := c.passes[pack.Pass]
+	if old := l.removals.partitions[pack.Stream]; pack.Number == 0 && pack.Extends != 0 {
+		sofar.firstAt, sofar.end, sofar.entries, sofar.sizes = old.baseAt, old.baseEnd, maps.Clone(old.base.entries), maps.Clone(old.base.sizes)
+	}
 	items, err := packs.Items(pack)
 	if err != nil || sofar == nil {
 		l.fail(failure.CleanedTruly, "the pack in the frame %v is malformed, or belongs to no pass: %v", frame.LogID(), err)
@@ -179,6 +183,9 @@ func (c *Cleaning) addBatch(sofar *pass, copied wire.Delivery) {
 		if int(offset) >= len(entries) || entries[offset].Index != copied.Index || !reflect.DeepEqual(entries[offset].Record, record) {
 			l.fail(failure.CleanedTruly, "the copy of index %d is not its original", copied.Index)
 		}
+		if sofar.entries[copied.Index] {
+			l.fail(failure.CleanedTruly, "a base has index %d twice", copied.Index)
+		}
 		sofar.entries[copied.Index] = true
 		copied.Index, offset = copied.Index+1, offset+1
 	})
@@ -222,7 +229,7 @@ func (c *Cleaning) compact(pack *wire.Pack, sofar *pass, frame *sealed) {
 	if sofar.end < p.baseEnd {
 		l.fail(failure.CleanedTruly, "the frame %v takes the base of %q back to offset %d", frame.LogID(), pack.Stream, sofar.end)
 	}
-	p.baseAt, p.baseEnd = sofar.firstAt, sofar.end
+	p.base, p.baseAt, p.baseEnd = sofar, sofar.firstAt, sofar.end
 }
 
 // collect requires a copy of all that is live before the cut, and that no base is left there.

@@ -43,6 +43,7 @@ type partition struct {
 	sealedGaps []wire.OffsetRange // What any frame has erased or left out of a pack.
 	baseAt     wire.Position      // Of its base's first pack.
 	baseEnd    wire.Offset
+	base       *pass
 	sealed     wire.Offset // The furthest that any frame trims it, committed or not.
 	trims      []committedTrim
 	expiries   []expiry

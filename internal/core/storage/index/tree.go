@@ -52,6 +52,12 @@ func (t *Tree) setLoose(pointers []Pointer) {
 	}
 }
 
+// Clone shares no memory with the tree, so both may grow.
+func (t Tree) Clone() Tree {
+	t.roots, t.loose = slices.Clone(t.roots), slices.Clone(t.loose)
+	return t
+}
+
 // Loose is the number of pointers that are held in memory.
 func (t *Tree) Loose() int { return len(t.loose) }
 

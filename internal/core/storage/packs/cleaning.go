@@ -10,12 +10,15 @@ import (
 // Fanout is how many packs a block of a base's tree leads to, at least. Up to so many pointers are in the state for each base.
 const Fanout = 16
 
-// Base is the packs of one pass. It is a value.
+// Base is the packs of one pass, and of any that have extended it. It is a value.
 type Base struct {
 	Tree  index.Tree
 	Pass  uint64
 	Began wire.Position // See wire.Pack. It is 0 if there is no base.
 	Bytes uint64
+	// Root and Oldest are the Pass and the Began of the first.
+	Root   uint64
+	Oldest wire.Position
 
 	// The rest is for compaction.
 	Records, Tombstones uint64
@@ -32,6 +35,7 @@ type Base struct {
 	// The stream needs nothing of the log before Covers but this base. Until the operator's rule passes that, it takes none of the stream's
 	// entries beyond Floor, where it had come to when they were first covered.
 	Covers, Floor wire.Position
+	Reaches       wire.Position // No entry that it lacks lies before this.
 	// The base's last pack lies in endedIn. Until that is archived, a restore has a base that covers formerCover.
 	endedIn     wire.Segment
 	formerCover wire.Position
@@ -86,8 +90,12 @@ func (b *Base) Fields(c *wire.Codec) {
 		wire.Uint(c, &b.Floor)
 		wire.Uint(c, &b.endedIn)
 		wire.Uint(c, &b.formerCover)
+		wire.Uint(c, &b.Root)
+		wire.Uint(c, &b.Oldest)
+		wire.Uint(c, &b.Reaches)
 	} else if c.Decoding() {
 		b.CleanIndex, b.CleanOffset, b.Covers, b.Floor, b.endedIn, b.formerCover = b.Tree.End.Index, b.Tree.End.Offset, 0, 0, 0, 0
+		b.Root, b.Oldest, b.Reaches = b.Pass, b.Began, 0
 	}
 }
 
@@ -157,11 +165,24 @@ func (c *Cleaning) Has(pack *wire.Pack) bool {
 	return pass.Pass == pack.Pass && pass.Packs > pack.Number
 }
 
+// TreeBefore is the tree that a pack adds to, given its stream's base.
+func (c *Cleaning) TreeBefore(pack *wire.Pack, base Base) index.Tree {
+	if pack.Number > 0 {
+		return c.PassOf(pack.Stream).Tree
+	} else if pack.Extends != 0 {
+		return base.Tree.Clone()
+	}
+	return index.Tree{}
+}
+
 // Add applies a pack that lies in a frame.
-func (c *Cleaning) Add(pack *wire.Pack, frame wire.Frame) {
+func (c *Cleaning) Add(pack *wire.Pack, old Base, frame wire.Frame) {
 	pass := c.PassOf(pack.Stream)
 	if pack.Number == 0 {
-		*pass = Pass{Base: Base{Pass: pack.Pass, Began: pack.Began}, Worker: pack.Worker}
+		*pass = Pass{Base: Base{Tree: c.TreeBefore(pack, old), Pass: pack.Pass, Began: pack.Began, Root: pack.Pass, Oldest: pack.Began}, Worker: pack.Worker}
+		if pack.Extends != 0 {
+			pass.Bytes, pass.Root, pass.Oldest = old.Bytes, old.Root, old.Oldest
+		}
 	}
 	pass.Packs++
 	pass.Bytes += uint64(len(pack.Data))
@@ -233,6 +254,7 @@ func (c *Cleaning) Finish(pack *wire.Pack, old Base, entries wire.Index) Base {
 	}
 	if base.CleanIndex, base.CleanOffset = base.Tree.End.Index, base.Tree.End.Offset; rebase.HasCover {
 		base.CleanIndex, base.CleanOffset, base.Covers = rebase.CleanIndex, rebase.CleanOffset, rebase.Covers
+		base.Reaches = rebase.Reaches
 	}
 	if rebase.Terms.Compacts {
 		base.CompactedAt = entries

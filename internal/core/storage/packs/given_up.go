@@ -11,7 +11,7 @@ import (
 // beneath a block lie.
 func (b *Base) MayBeLost(givenUp wire.Spans) (from wire.Index, may bool) {
 	for _, p := range slices.Concat(b.Tree.Roots(), b.Tree.LoosePointers()) {
-		if givenUp.Overlaps(p.At, p.At+1) || p.LeadsToBlock() && givenUp.Overlaps(b.Began, p.At) {
+		if givenUp.Overlaps(p.At, p.At+1) || p.LeadsToBlock() && givenUp.Overlaps(b.Oldest, p.At) {
 			return from, true
 		}
 		from = p.End.Index

@@ -23,7 +23,7 @@ func NewRelisting(base Base, givenUp wire.Spans, floor wire.Position) *Relisting
 	if _, may := base.MayBeLost(givenUp); !may {
 		return nil
 	}
-	return &Relisting{base: base, floor: floor, givenUp: givenUp, at: max(base.Began, floor)}
+	return &Relisting{base: base, floor: floor, givenUp: givenUp, at: max(base.Oldest, floor)}
 }
 
 // Result takes the place of the base's tree, once it is done.
@@ -77,7 +77,7 @@ func (r *Relisting) search(log index.Log) error {
 	}
 	for i := 0; err == nil && i < len(frames) && !r.isGivenUp(r.at); i++ {
 		malformed := frames[i].Commands(func(command wire.Command) {
-			if pack, isPack := command.(*wire.Pack); isPack && pack.Pass == r.base.Pass && pack.DirectoryBytes > 0 {
+			if pack, isPack := command.(*wire.Pack); isPack && cmp.Or(pack.Extends, pack.Pass) == r.base.Root && pack.DirectoryBytes > 0 {
 				err = cmp.Or(err, r.consider(pack, pointerTo(pack, frames[i])))
 			}
 		})
@@ -94,6 +94,8 @@ func (r *Relisting) consider(pack *wire.Pack, p index.Pointer) error {
 		return err
 	}
 	switch first, reached := items[0], r.found.End; {
+	case pack.Extends != 0 && (first.FirstOffset < reached.Offset || p.End.Offset > r.lost.End.Offset):
+		return nil // It overlaps another, since one of the two passes was abandoned.
 	case pack.Stream != "" && first.FirstOffset > reached.Offset:
 		r.lose(index.Place{Index: max(first.First, reached.Index+1), Offset: first.FirstOffset, Time: first.End.Time})
 	case pack.Stream == "" && first.First > reached.Index: // See directory.end.
