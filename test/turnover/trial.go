@@ -144,8 +144,9 @@ func (t *trial) watch(ctx context.Context, began, until time.Time) *waits {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.peaks = append(t.peaks, peak)
-	fmt.Printf("%4.0f s: p50 %v, p99 %v; disk %d, archive %d, memory %d, overdue %d MiB; %d of %d erased\n", time.Since(began).Seconds(),
-		own.percentile(50), own.percentile(99), peak[0]>>20, peak[1]>>20, peak[2]>>20, status.Removal.OverdueBytes>>20, len(t.took), t.asked)
+	fmt.Printf("%4.0f s: p50 %v, p99 %v; disk %d, archive %d, memory %d, overdue %d MiB; %d of %d erased; %.40s\n", time.Since(began).Seconds(),
+		own.percentile(50), own.percentile(99), peak[0]>>20, peak[1]>>20, peak[2]>>20, status.Removal.OverdueBytes>>20, len(t.took), t.asked,
+		status.Removal.Collection())
 	return own
 }
 

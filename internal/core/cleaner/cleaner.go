@@ -37,7 +37,10 @@ const (
 	// One job reads about stepPacks' worth of the log.
 	stepPacks = 16
 	// A pass has up to windowPacks on their way to being committed.
-	windowPacks = 32
+	// So many need no rest.
+	windowPacks, usualPacks = 32, 8
+	// Where only the archive has a stream, a job reads archiveSteps times as much. That many packs may then wait while the next job reads.
+	archiveSteps = 8
 )
 
 // Config is the cleaner's sizes and times.

@@ -91,7 +91,7 @@ func (c *compactor) compactSome(source *memo) error {
 	if err != nil {
 		return err
 	}
-	for i := 0; i < len(pieces) && len(c.writer.Ready) < 2*stepPacks; i++ {
+	for i := 0; i < len(pieces); i++ {
 		parts := pieces[i : i+1]
 		if gap := &pieces[i]; gap.IsGap() {
 			gap.First, gap.FirstOffset = max(gap.First, c.at), max(gap.FirstOffset, c.offset)
@@ -172,9 +172,13 @@ func (c *compactor) next(source *memo, after, by wire.Index) ([]piece, error) {
 	if after >= by {
 		return nil, nil
 	}
-	source.scout(&c.view, after, by, stepPacks*c.writer.PackBytes)
+	budget := stepPacks * c.writer.PackBytes
+	if c.view.Moved.Segment() < source.First {
+		budget *= archiveSteps
+		source.scout(&c.view, after, by, budget)
+	}
 	var items []packs.Item
-	budget, walker := stepPacks*c.writer.PackBytes, packs.Walker{Source: source, StandIns: c.made, GivenUp: c.lostPacks, SkipsTrimmed: true}
+	walker := packs.Walker{Source: source, StandIns: c.made, GivenUp: c.lostPacks, SkipsTrimmed: true}
 	take := func(item packs.Item) bool {
 		if item.End.Index > by {
 			return false

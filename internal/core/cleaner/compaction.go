@@ -109,6 +109,7 @@ func (m *compaction) consider(c *Cleaner, stream string, policy topicconfig.Poli
 	clean := max(base.CleanOffset, c.State.Start(stream))
 	kept := min(base.Records, uint64(floor.Between(c.State.Start(stream), clean)))
 	needed := max(1, kept*uint64(policy.DirtyPermille)/uint64(max(1000-policy.DirtyPermille, 1)))
+	needed = max(needed, uint64(floor.Between(clean, max(clean, base.Tree.End.Offset)))/2) // A pass also copies what was only carried.
 	dueAt, isKnown := m.dueAt[stream]
 	switch {
 	case aged == 0 || aged < base.CompactedAt || !c.hasRoomToCompact(int64(base.Bytes)):

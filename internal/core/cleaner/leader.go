@@ -22,7 +22,9 @@ type leading struct {
 	reportedAt       time.Duration
 
 	collection, compaction lane
-	restUntil              time.Duration
+	inFlight               []wire.Position // Where those packs' frames end.
+	restUntil, appendedAt  time.Duration
+	entries                wire.Index
 	cover                  cover
 }
 
@@ -105,12 +107,19 @@ func slotOf(pack *wire.Pack) int {
 	return wire.WholeBlocks(wire.StampBytes + wire.FrameHeaderBytes + pack.Size() + blockBytes)
 }
 
-// isResting is false once the log has taken twice a pack's bytes since the last. A collection for room copies at most half of what it
-// passes over, so at that pace it keeps up, however strained the commits are.
+// isResting is only ever true beside appends. Even then the cleaner may have in flight what any large writer may, since a log that is never
+// idle commits at much the same pace with less. And it may have half of the log's own rate: a collection for room copies at most half of
+// what it passes over, so it then keeps up, however slow the commits are.
 func (c *Cleaner) isResting(now time.Duration, pack *wire.Pack) bool {
 	l := c.leading
+	if entries := c.State.Entries(); entries != l.entries {
+		l.entries, l.appendedAt = entries, now
+	}
+	for len(l.inFlight) > 0 && l.inFlight[0] <= c.Node.Log().Commit().End {
+		l.inFlight = l.inFlight[1:]
+	}
 	grown := c.Node.Log().Last().End - max(l.collection.proposedTo, l.compaction.proposedTo)
-	return now < l.restUntil && grown < 2*wire.Position(len(pack.Data))
+	return now < l.restUntil && now-l.appendedAt < c.config.period() && len(l.inFlight) >= usualPacks && grown < 2*wire.Position(len(pack.Data))
 }
 
 // Propose has the next pack proposed in a frame of its own, if there is one that is still right. It reports whether there was.
@@ -138,6 +147,7 @@ func (c *Cleaner) Propose(now time.Duration, planner *state.Planner, propose fun
 		l.cover.noteProposed(c, &pack)
 	}
 	lane.noteProposed(&pack, c.Node.Log().Last().End)
+	l.inFlight = append(l.inFlight, lane.proposedTo)
 	rest := c.RestAfter(len(pack.Data))
 	l.restUntil = min(max(l.restUntil, now-rest), now) + rest
 	c.wakeBy(l.restUntil)

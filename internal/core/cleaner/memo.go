@@ -91,17 +91,13 @@ func (m *memo) beginStep(reader *store.Reader, from wire.Position) {
 	}
 }
 
-// scout reads together the blocks and the directories that a walk of a view needs for so many bytes between two indexes. It is only a hint,
-// and worth its work only where the archive is.
+// scout reads together the blocks and the directories that a walk of a view needs for so many bytes between two indexes. It is only a hint.
 func (m *memo) scout(view *packs.View, after, by wire.Index, bytes int) {
-	const mostRounds, stepsAhead = 32, 8
-	if view.Moved.Segment() >= m.First {
-		return
-	}
-	tree, wanted := view.Tree, func(first index.Pointer) int { return stepsAhead * bytes / int(max(first.Length, leastItemBytes)) }
+	const mostRounds, packsAhead = 32, 2 * archiveSteps * stepPacks
+	tree, wanted := view.Tree, func(first index.Pointer) int { return 2 * bytes / int(max(first.Length, leastItemBytes)) }
 	isInPacks := after < max(view.Base.End.Index, view.Whole.End.Index)
 	if isInPacks {
-		if tree, wanted = view.Base, func(index.Pointer) int { return stepsAhead * stepPacks }; after >= view.Base.End.Index {
+		if tree, wanted = view.Base, func(index.Pointer) int { return packsAhead }; after >= view.Base.End.Index {
 			tree = view.Whole
 		}
 	}
@@ -120,7 +116,7 @@ func (m *memo) scout(view *packs.View, after, by wire.Index, bytes int) {
 			Visit: func(pack index.Pointer) bool {
 				pack.Count = 0 // See packs.ReadDirectory.
 				directories = append(directories, pack)
-				return len(directories) < stepsAhead*stepPacks && pack.End.Index < by
+				return len(directories) < packsAhead && pack.End.Index < by
 			},
 		})
 		_, _ = m.Fetch(directories, index.IsBlock)

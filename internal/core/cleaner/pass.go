@@ -69,7 +69,7 @@ func (p *pass) advance(c *Cleaner) outcome {
 	case !p.busy:
 		p.queue, p.writer.Ready, p.writer.Template.Began = append(p.queue, p.writer.Ready...), nil, p.head.Began
 	}
-	if p.send(c); p.busy || p.job == nil || len(p.queue) > windowPacks || len(p.queue) > 0 && p.queue[len(p.queue)-1].Rebase != nil {
+	if p.send(c); p.busy || p.job == nil || len(p.queue) > archiveSteps*stepPacks || len(p.queue) > 0 && p.queue[len(p.queue)-1].Rebase != nil {
 		return underWay
 	}
 	deleted := p.job.skipExpired(cleaning.Expired.Start())
