@@ -37,10 +37,15 @@ func (r *router) sealPack(hasRoom bool, reserved int) bool {
 	fits := wanted <= reserved || !hasRoom // The cleaner then goes by the pack's claim on the reserve.
 	return wanted > 0 && fits && r.drafter.round == nil && !r.state.IsLent() && r.cleaner.Propose(r.now, r.writes.planner, func(pack *wire.Pack) {
 		next := r.writes.newRound()
-		next.flight, r.writes.followsPack = r.writes.window.Begin(r.now), true
+		next.flight, r.writes.followsPack = r.writes.window.BeginAside(r.now), true
 		next.plan.Commands = append(next.plan.Commands, pack)
 		r.propose(next)
 	})
+}
+
+// sealPackWhileGathering is sealPack for the time between two rounds of writes. A pack is a full frame already.
+func (r *router) sealPackWhileGathering() bool {
+	return r.sealPack(!r.node.Space.IsExhausted(), max(r.node.Space.ForWrites()-r.drafter.bytes, 0))
 }
 
 // spareTopics is an upkeep.Sparing.
