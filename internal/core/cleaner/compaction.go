@@ -23,15 +23,21 @@ type due struct {
 	probeAt wire.Offset
 }
 
-// compaction goes round the compacted partitions, and has one pass at a time.
-type compaction struct {
+// round is a place in a sweep of the partitions that are compacted or carried.
+type round struct {
 	slot, partition int
 	resumeAt        time.Duration
-	dueAt           map[string]due // Of the partitions that have enough new records.
-	check           baseCheck
-	probing         bool
-	pass            *pass
-	terms           wire.Compaction // The pass's.
+}
+
+// compaction goes round those partitions, and has one pass at a time.
+type compaction struct {
+	// Gathering has a round of its own, which comes first: its passes are short only while the disk still has their entries.
+	gathering, cleaning round
+	dueAt               map[string]due // Of the partitions that have enough new records.
+	check               baseCheck
+	probing             bool
+	pass                *pass
+	terms               wire.Compaction // The pass's.
 }
 
 func (m *compaction) advance(c *Cleaner) {
@@ -55,39 +61,42 @@ func (m *compaction) advance(c *Cleaner) {
 	case m.probing || c.State.LogID.End < c.State.Cleaning.Collection.Began:
 	case m.check.isReady(c):
 		m.checkBases(c)
+	case c.now >= m.gathering.resumeAt && len(c.State.ArchiveTerms) > 0 && m.sweep(c, &m.gathering, m.gather):
 	case awaited != "":
 		m.begin(c, awaited, topicconfig.Policy{})
-	case c.now >= m.resumeAt && (c.State.Topics.HasCompacted() || len(c.State.ArchiveTerms) > 0):
-		m.sweep(c)
+	case c.now >= m.cleaning.resumeAt && (c.State.Topics.HasCompacted() || c.order.Horizon > 0):
+		m.sweep(c, &m.cleaning, m.clean)
+	}
+	if m.pass != nil {
+		c.wakeBy(c.now + time.Microsecond)
 	}
 }
 
-func (m *compaction) sweep(c *Cleaner) {
-	m.resumeAt = c.now + slicePause
-	c.wakeBy(m.resumeAt)
+// sweep goes on with a round until a visit has begun a pass or a probe, and reports whether one has.
+func (m *compaction) sweep(c *Cleaner, r *round, visit func(*Cleaner, string, topicconfig.Policy)) (isBusy bool) {
 	for rows := 0; rows < sliceRows; rows++ {
-		name, partitions, policy, found := c.State.Topics.PolicyAt(m.slot)
+		name, partitions, policy, found := c.State.Topics.PolicyAt(r.slot)
 		if !found {
-			m.slot, m.resumeAt = 0, c.now+c.config.period()
-			return
+			r.slot, r.resumeAt = 0, c.now+c.config.period()
+			return false
 		}
-		for ; (policy.Compacted || c.mustCarry(policy)) && m.partition < partitions; rows++ {
-			if rows >= sliceRows || m.pass != nil || m.probing {
-				return
+		for ; (policy.Compacted || c.mustCarry(policy)) && r.partition < partitions && rows < sliceRows; rows++ {
+			visit(c, wire.PartitionStream(name, r.partition), policy)
+			if r.partition++; m.pass != nil || m.probing {
+				return true
 			}
-			m.visit(c, wire.PartitionStream(name, m.partition), policy)
-			m.partition++
 		}
-		m.slot, m.partition = m.slot+1, 0
+		if rows < sliceRows {
+			r.slot, r.partition = r.slot+1, 0
+		}
 	}
+	r.resumeAt = c.now + slicePause
+	c.wakeBy(r.resumeAt)
+	return false
 }
 
-// visit begins a pass if a partition is due for any.
-func (m *compaction) visit(c *Cleaner, stream string, policy topicconfig.Policy) {
-	if c.mustCarry(policy) && (m.carry(c, stream, policy) || m.gather(c, stream, policy)) {
-		return
-	}
-	if policy.Compacted {
+func (m *compaction) clean(c *Cleaner, stream string, policy topicconfig.Policy) {
+	if hasBegun := c.mustCarry(policy) && m.carry(c, stream, policy); !hasBegun && policy.Compacted {
 		m.consider(c, stream, policy)
 	}
 }
@@ -157,7 +166,9 @@ func (m *compaction) probe(c *Cleaner, stream string, clean, records wire.Offset
 
 // begin starts a pass. With the zero policy that only moves the base to the log's end.
 func (m *compaction) begin(c *Cleaner, stream string, policy topicconfig.Policy) *compactor {
-	delete(m.dueAt, stream)
+	if policy.Compacted {
+		delete(m.dueAt, stream)
+	}
 	m.pass, m.terms = c.newPass(stream, c.State.LogID.End), policy.Compaction
 	base, view := c.State.Base(stream), c.State.View(stream)
 	job := &compactor{

@@ -10,13 +10,13 @@ import (
 // copied for that. See journal/decisions/removal/carrying-a-topic.md.
 
 // gather begins a pass if half of what the disk keeps has been written since the base's end, and the partition has enough in that.
-func (m *compaction) gather(c *Cleaner, stream string, policy topicconfig.Policy) (hasBegun bool) {
+func (m *compaction) gather(c *Cleaner, stream string, policy topicconfig.Policy) {
 	const bytesForEachEntry = 1 << 10 // A pack's worth of those is one round trip to the archive, so fewer can wait.
 	base := c.State.Base(stream)
 	entries := c.State.Rescues.Floor().Between(max(base.Tree.End.Offset, c.State.Start(stream)), c.State.EndOffset(stream))
-	if int64(entries) <= int64(c.config.PackBytes/bytesForEachEntry) || c.config.RetainBytes == 0 || c.order.Room == 0 ||
+	if !c.mustCarry(policy) || int64(entries) <= int64(c.config.PackBytes/bytesForEachEntry) || c.config.RetainBytes == 0 || c.order.Room == 0 ||
 		base.Reaches >= c.State.RetainedFrom(c.config.RetainBytes/2, c.config.SegmentBytes).Start() || !c.expectsToCarry(policy) {
-		return false
+		return
 	}
 	job := m.begin(c, stream, topicconfig.Policy{})
 	job.mustCover = ^wire.Position(0)
@@ -25,7 +25,6 @@ func (m *compaction) gather(c *Cleaner, stream string, policy topicconfig.Policy
 		job.at, job.offset = base.Tree.End.Index, base.Tree.End.Offset
 		job.rebase.Records, job.rebase.Tombstones = base.Records, base.Tombstones
 	}
-	return true
 }
 
 // expectsToCarry reports whether the archive's rule will reach a topic's entries before its own retention does, at the log's rate so far.
