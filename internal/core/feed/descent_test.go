@@ -127,3 +127,26 @@ func TestAReplayOfACollectedStreamReadsManyBlocksAtOnce(t *testing.T) {
 		bug.Errorf("it made %d round trips for %d blocks", archive.calls, count)
 	}
 }
+
+// A job that waits for the archive again and again is taken for an archive that does not answer.
+func TestALookAtManyCarriedStreamsWaitsOnlyAFewTimesInEachJob(t *testing.T) {
+	const count, streams = 300, 12
+	for _, origin := range []wire.Origin{wire.FromOldest, wire.FromIndex} {
+		view, archive := collectedStream(count)
+		search := &pull{cursor: cursor{origin: origin, until: count}, end: count, budget: 1 << 30, floor: view.Moved}
+		for range streams {
+			search.include(view.Stream, view.Tree)
+			search.views = append(search.views, view)
+		}
+		source, jobs := &tracker{Source: archive}, 0
+		for isDescending := true; isDescending; jobs++ {
+			before, found, err := archive.calls, parcel{next: 1}, error(nil)
+			if isDescending = search.prefetchIndex(source); !isDescending {
+				found, err = search.look(source)
+			}
+			if err != nil || found.next == 0 || archive.calls > before+4 || jobs > 40 {
+				t.Fatalf("job %d made %d round trips, and came to index %d: %v", jobs, archive.calls-before, found.next, err)
+			}
+		}
+	}
+}

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"tideline/internal/core/state"
@@ -14,6 +15,9 @@ import (
 
 // One look reads about lookDirectories of packs, and passes at most lookGaps in each stream.
 const lookDirectories, lookGaps = 64, 1 << 14
+
+// usualPackBytes says how many directories a budget needs.
+const usualPackBytes = 256 << 10
 
 // errStripeInPacks makes a client read on without stripes. A node that is behind may have whole a batch that is cut in pieces here, and
 // its stripe would leave all of that to this one.
@@ -87,7 +91,7 @@ func (p *pull) locateInViews(source index.Source) (start wire.Index, err error) 
 		})
 		if gap, isPassed := p.gapFor(err); isPassed {
 			start, first = min(start, gap.First), gap
-		} else if err = cmp.Or(err, malformed); err != nil {
+		} else if err = cmp.Or(err, malformed); err != nil && !p.rehearsal.passes(err, nil) {
 			return 0, err
 		}
 		if first.Cause == wire.CauseDeleted && p.origin != wire.FromOldest && !p.passes(first.Cause) {
@@ -230,7 +234,7 @@ func (p *pull) hasReadEnough(walker *packs.Walker) bool {
 }
 
 // scoutPacks reads the next directories of the pull's bases together, and keeps the look to those. It leaves errors to the look.
-func (p *pull) scoutPacks(source *tracker) {
+func (p *pull) scoutPacks(source *tracker, mostEach int) {
 	const looksAhead = 8
 	from := wire.Index(p.from)
 	var bases []index.Tree
@@ -242,7 +246,7 @@ func (p *pull) scoutPacks(source *tracker) {
 			bases, isForwarded = append(bases, view.Whole), true
 		}
 	}
-	each := max(1, index.PrefetchBlocks/max(1, len(bases)))
+	each := min(max(1, index.PrefetchBlocks/max(1, len(bases))), mostEach)
 	_, _ = index.Prefetch{
 		Memo: source, From: from, Until: p.until, Floor: p.floor, Batches: func(index.Pointer) int { return looksAhead * each },
 	}.Step(bases)
@@ -287,4 +291,61 @@ func (p *pull) gatherCollected(source index.Source, from wire.Index) (matches []
 		p.end = min(p.end, p.stop)
 	}
 	return matches, min(p.until, p.end), err
+}
+
+// prefetchViews is prefetchIndex for a pull that goes by views. It tries the look with the blocks that are at hand, and reads together the
+// first that each stream lacks. After a few rounds it keeps the look to what it has.
+func (p *pull) prefetchViews(source *tracker) bool {
+	const patientRounds = 6
+	if p.origin == wire.FromIndex && p.rounds == 0 {
+		p.scoutPacks(source, max(p.budget/len(p.views)/usualPackBytes, 2))
+	}
+	trial, lacking := *p, &wants{tracker: source}
+	trial.workspace, trial.removed, trial.before, trial.rehearsal = workspace{}, nil, nil, &rehearsal{reached: wire.Forever}
+	whole, _ := trial.look(lacking) // The look itself meets any error again.
+	if p.rounds++; len(lacking.blocks) == 0 {
+		return false
+	}
+	if reached := trial.rehearsal.reached; p.rounds > patientRounds && reached > whole.from && reached != wire.Forever {
+		p.end = min(p.end, reached)
+		return false
+	}
+	_, err := index.FetchUnordered(source, lacking.blocks, index.IsBlock)
+	return err == nil && !source.isFull()
+}
+
+// rehearsal has a look go on with its other streams when one lacks a block.
+type rehearsal struct {
+	reached wire.Index // Every stream is known up to here.
+}
+
+// passes reports whether a stream's walk has only paused, after some of its matches.
+func (r *rehearsal) passes(err error, own []found) bool {
+	if r == nil || !errors.Is(err, errPaused) {
+		return false
+	}
+	if len(own) == 0 {
+		r.reached = 0
+	} else {
+		r.reached = min(r.reached, own[len(own)-1].End.Index)
+	}
+	return true
+}
+
+// wants is a tracker that reads nothing, and lists the blocks that it was asked for in vain.
+type wants struct {
+	*tracker
+	blocks []index.Pointer
+}
+
+func (w *wants) Fetch(pointers []index.Pointer, check index.Check) ([][]byte, error) {
+	switch block := pointers[0]; {
+	case !block.LeadsToBlock():
+		return nil, errNoBlock
+	case w.Recall(block) != nil:
+		return w.tracker.Fetch(pointers, check)
+	case !slices.Contains(w.blocks, block):
+		w.blocks = append(w.blocks, block)
+	}
+	return nil, errPaused
 }

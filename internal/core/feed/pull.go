@@ -74,6 +74,9 @@ type pull struct {
 	leastCost int
 	// isLate, if it is set, can end a look before its budget does.
 	isLate func() bool
+	// These are for prefetchViews.
+	rounds    int
+	rehearsal *rehearsal
 	// work counts the pointers and batches that it has looked at.
 	work int
 	workspace
@@ -123,6 +126,10 @@ func (p *pull) run(source index.Source) (wire.Entries, error) {
 
 // prefetchIndex takes a round trip to read many of the blocks that look will need. It reports whether to call it again.
 func (p *pull) prefetchIndex(source *tracker) bool {
+	return p.rounds == 0 && p.prefetchTrees(source) || len(p.views) > 0 && p.prefetchViews(source)
+}
+
+func (p *pull) prefetchTrees(source *tracker) bool {
 	from := wire.Index(p.from)
 	if p.origin == wire.FromOldest {
 		from = 0
@@ -331,7 +338,7 @@ func (p *pull) gather(source index.Source, from wire.Index) (matches []found, ne
 	matches = p.matches[:0]
 	share, collected, merges := p.budget, 0, 0
 	for i := range p.trees {
-		size := 0
+		size, others := 0, len(matches)
 		err := p.walkKept(i, from, index.Walk{
 			Source: source, Blocks: p.blocks, Floor: p.floor, Gone: refuseGone, Stream: p.streams[i], StandIns: p.standIns,
 			Wanted: func(end index.Place) bool { return end.Index > from },
@@ -350,7 +357,7 @@ func (p *pull) gather(source index.Source, from wire.Index) (matches []found, ne
 		})
 		if hole, isHole := err.(*index.Hole); isHole && hole.From > from {
 			next = min(next, hole.From) // What comes before the lost entries can still be read.
-		} else if err != nil {
+		} else if err != nil && !p.rehearsal.passes(err, matches[others:]) {
 			return nil, 0, err
 		}
 		collected, next = collected+size, min(next, p.end)

@@ -328,7 +328,7 @@ func (p *pull) scout(source *tracker, entries int) (isDescending bool) {
 	if !source.isFull() {
 		hasRead, err := ahead.Step(trees)
 		isDescending = hasRead && err == nil
-		p.scoutPacks(source)
+		p.scoutPacks(source, index.PrefetchBlocks)
 	}
 	if covered := ahead.Covered(trees); covered > from {
 		p.end, isDescending = min(p.end, covered), false
