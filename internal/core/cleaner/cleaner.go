@@ -4,7 +4,7 @@
 //   - leader.go makes a follower the cleaner, and proposes its packs unless they are stale, at a pace that appends can bear. They wait in lane.go.
 //   - pass.go is that follower's side of a pass: a job reads while a window of packs is on its way, and the state shows each one's commit.
 //     read_ahead.go and memo.go keep that job from waiting for the archive.
-//   - compaction.go finds the partitions that are due, and compact.go is the job that keeps each key's last record.
+//   - compaction.go finds the partitions that are due, and compact.go is the job that keeps each key's last record. crew.go runs several such passes.
 //   - collection.go takes the whole log's start through its stages: sample.go judges whether enough of it is dead, and collect.go is
 //     the job that copies the rest. Its segments are then deleted as under any rule, by package upkeep.
 //   - carry.go keeps the archive's rule from the topics that outlive it, until they have been copied out of its way.

@@ -111,7 +111,7 @@ func (k *collection) gatherFates(c *Cleaner, cut wire.Position) bool {
 			return true
 		case !found:
 			return false
-		case base.Oldest < cut && base.Tree.End.Index > 0:
+		case liesBefore(base, cut):
 			k.resumeAt, k.awaitedBase = 0, stream
 			return false
 		}
@@ -119,6 +119,11 @@ func (k *collection) gatherFates(c *Cleaner, cut wire.Position) bool {
 		k.slot++
 	}
 	return false
+}
+
+// liesBefore reports whether a base may have a pack before a position.
+func liesBefore(base packs.Base, cut wire.Position) bool {
+	return base.Oldest < cut && base.Tree.End.Index > 0
 }
 
 func (k *collection) sample(c *Cleaner) {

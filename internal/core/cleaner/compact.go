@@ -41,6 +41,7 @@ type compactor struct {
 	aged    wire.Index  // It leaves the log's entries from here on alone.
 	ripe    wire.Offset // The tombstones before this have been kept for long enough.
 	maxKeys int
+	isLarge bool
 	// mustCover is the least that the new base may cover.
 	mustCover wire.Position
 
@@ -174,7 +175,9 @@ func (c *compactor) next(source *memo, after, by wire.Index) ([]piece, error) {
 	}
 	budget := stepPacks * c.writer.PackBytes
 	if c.view.Moved.Segment() < source.First {
-		budget *= archiveSteps
+		if c.isLarge {
+			budget *= archiveSteps
+		}
 		source.scout(&c.view, after, by, budget)
 	}
 	var items []packs.Item

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"tideline/internal/core/base/notice"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/storage/store"
@@ -29,50 +28,58 @@ type round struct {
 	resumeAt        time.Duration
 }
 
-// compaction goes round those partitions, and has one pass at a time.
+// compaction goes round those partitions, and begins their passes.
 type compaction struct {
 	// Gathering has a round of its own, which comes first: its passes are short only while the disk still has their entries.
 	gathering, cleaning round
+	moveSlot            int            // The next base to look at for a collection.
 	dueAt               map[string]due // Of the partitions that have enough new records.
 	check               baseCheck
-	probing             bool
-	pass                *pass
-	terms               wire.Compaction // The pass's.
+	isChecking          bool
+	crew
 }
 
 func (m *compaction) advance(c *Cleaner) {
-	if m.pass != nil {
-		topic, _, _ := wire.StreamPartition(m.pass.head.Stream)
-		switch m.pass.advance(c) {
-		case rebased:
-			c.Board.Trace(notice.StreamCompacted)
-		case underWay:
-			if m.pass.job == nil && isCarried(c.State.Base(m.pass.head.Stream), c.State.Cleaning.Expired.Start()) {
-				break // An empty base can no longer take a lost one's place.
-			}
-			isInTheWay := c.isDownToLastRoom() && c.collection.awaitedBase != "" // It may wait for room that only the collection can free.
-			if !m.terms.Compacts || m.terms == c.State.Topics.Policy(topic).Compaction && !isInTheWay {
-				return
-			}
-		}
-		m.pass = nil
+	if m.crew.advance(c); c.collection.stage != movingBases {
+		m.moveSlot = 0
 	}
-	switch awaited := c.collection.awaitedBase; {
-	case m.probing || c.State.LogID.End < c.State.Cleaning.Collection.Began:
+	had := len(m.passes)
+	switch {
+	case m.isChecking || !m.hasPlace() || c.State.LogID.End < c.State.Cleaning.Collection.Began:
 	case m.check.isReady(c):
-		m.checkBases(c)
+		if m.isIdle() {
+			m.checkBases(c)
+		}
 	case c.now >= m.gathering.resumeAt && len(c.State.ArchiveTerms) > 0 && m.sweep(c, &m.gathering, m.gather):
-	case awaited != "":
-		m.begin(c, awaited, topicconfig.Policy{})
+	case c.collection.awaitedBase != "":
+		m.moveBases(c)
 	case c.now >= m.cleaning.resumeAt && (c.State.Topics.HasCompacted() || c.order.Horizon > 0):
 		m.sweep(c, &m.cleaning, m.clean)
 	}
-	if m.pass != nil {
+	if len(m.passes) > had {
 		c.wakeBy(c.now + time.Microsecond)
 	}
 }
 
-// sweep goes on with a round until a visit has begun a pass or a probe, and reports whether one has.
+// moveBases begins with the one that the collection waits for, and goes on with those that it will.
+func (m *compaction) moveBases(c *Cleaner) {
+	k := &c.collection
+	if !m.has(k.awaitedBase) {
+		m.begin(c, k.awaitedBase, topicconfig.Policy{})
+	}
+	m.moveSlot = max(m.moveSlot, k.slot)
+	for rows := 0; rows < sliceRows && m.hasPlace() && !c.isDownToLastRoom(); rows, m.moveSlot = rows+1, m.moveSlot+1 {
+		stream, base, found := c.State.BaseAt(m.moveSlot)
+		if !found {
+			return
+		}
+		if liesBefore(base, k.pass.head.Began) && !m.has(stream) {
+			m.begin(c, stream, topicconfig.Policy{})
+		}
+	}
+}
+
+// sweep goes on with a round until there is no place for another pass, and reports whether it came to that.
 func (m *compaction) sweep(c *Cleaner, r *round, visit func(*Cleaner, string, topicconfig.Policy)) (isBusy bool) {
 	for rows := 0; rows < sliceRows; rows++ {
 		name, partitions, policy, found := c.State.Topics.PolicyAt(r.slot)
@@ -81,8 +88,10 @@ func (m *compaction) sweep(c *Cleaner, r *round, visit func(*Cleaner, string, to
 			return false
 		}
 		for ; (policy.Compacted || c.mustCarry(policy)) && r.partition < partitions && rows < sliceRows; rows++ {
-			visit(c, wire.PartitionStream(name, r.partition), policy)
-			if r.partition++; m.pass != nil || m.probing {
+			if stream := wire.PartitionStream(name, r.partition); !m.has(stream) {
+				visit(c, stream, policy)
+			}
+			if r.partition++; !m.hasPlace() {
 				return true
 			}
 		}
@@ -137,7 +146,7 @@ func (m *compaction) consider(c *Cleaner, stream string, policy topicconfig.Poli
 func (m *compaction) probe(c *Cleaner, stream string, clean, records wire.Offset, bytes int64) {
 	view, floor := c.State.View(stream), c.State.Rescues.Floor()
 	reached := due{byRecords: wire.Forever, byBytes: wire.Forever, probeAt: floor.Between(clean, view.Tree.End.Offset)*5/4 + 1}
-	m.probing = true
+	m.probes++
 	c.read(func(reader *store.Reader) error {
 		walker := packs.Walker{Source: reader}
 		err := walker.Walk(&view, func(end index.Place) bool { return end.Offset > clean }, func(item packs.Item) bool {
@@ -158,7 +167,7 @@ func (m *compaction) probe(c *Cleaner, stream string, clean, records wire.Offset
 		if m.dueAt == nil || len(m.dueAt) >= wire.MaxAllPartitions { // Deleted topics leave theirs behind.
 			m.dueAt = make(map[string]due)
 		}
-		if m.probing = false; err == nil {
+		if m.probes--; err == nil {
 			m.dueAt[stream] = reached
 		}
 	})
@@ -169,21 +178,21 @@ func (m *compaction) begin(c *Cleaner, stream string, policy topicconfig.Policy)
 	if policy.Compacted {
 		delete(m.dueAt, stream)
 	}
-	m.pass, m.terms = c.newPass(stream, c.State.LogID.End), policy.Compaction
 	base, view := c.State.Base(stream), c.State.View(stream)
+	own := m.add(c, stream, policy.Compaction)
 	job := &compactor{
 		view: view, removals: removals{view.Start, packs.RangesOf(c.State.Cleaning.Erasures.Pending, stream)},
-		writer: &m.pass.writer, rebase: wire.Rebase{Terms: m.terms, Ripened: c.isRipe(base, m.terms), HasCover: true},
+		writer: &own.writer, isLarge: own.isLarge, rebase: wire.Rebase{Terms: own.terms, Ripened: c.isRipe(base, own.terms), HasCover: true},
 		// A record that no reader can have yet must supersede none.
 		aged: min(c.aged(policy), c.State.Withheld.From(stream)), maxKeys: c.config.Keys, latest: make(map[keyHash]wire.Offset),
 		old: base,
 	}
-	if job.rebase.CleanIndex, job.rebase.CleanOffset = base.CleanIndex, base.CleanOffset; !m.terms.Compacts {
+	if job.rebase.CleanIndex, job.rebase.CleanOffset = base.CleanIndex, base.CleanOffset; !own.terms.Compacts {
 		job.phase = bounding
 	}
 	if job.rebase.Ripened {
 		job.ripe = base.RipeningBefore
 	}
-	m.pass.job = job
+	own.job = job
 	return job
 }

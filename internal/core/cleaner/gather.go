@@ -21,7 +21,7 @@ func (m *compaction) gather(c *Cleaner, stream string, policy topicconfig.Policy
 	job := m.begin(c, stream, topicconfig.Policy{})
 	job.mustCover = ^wire.Position(0)
 	if _, mayBeLost := base.MayBeLost(c.State.GivenUp); base.Tree.End.Index > 0 && !mayBeLost {
-		m.pass.head.Extends, m.pass.writer.Template.Extends = base.Root, base.Root
+		job.writer.Template.Extends = base.Root
 		job.at, job.offset = base.Tree.End.Index, base.Tree.End.Offset
 		job.rebase.Records, job.rebase.Tombstones = base.Records, base.Tombstones
 	}

@@ -48,22 +48,21 @@ func (m *compaction) replaceIfLost(c *Cleaner, stream string, base packs.Base) {
 	whole, floor := c.State.Cleaning.Whole, c.State.Cleaning.Expired.Start()
 	var isLost, isWholeLost bool
 	check := m.check
-	m.probing = true
+	m.isChecking = true
 	c.read(func(reader *store.Reader) (err error) {
 		if isLost, err = base.IsLost(reader, reader.GivenUp, floor); isLost {
 			isWholeLost, err = whole.IsLost(reader, reader.GivenUp, floor)
 		}
 		return err
 	}, func(err error) {
-		switch m.probing = false; {
-		case err != nil || m.check != check || m.pass != nil || c.State.Base(stream).Began != base.Began:
+		switch m.isChecking = false; {
+		case err != nil || m.check != check || !m.isIdle() || c.State.Base(stream).Began != base.Began:
 			m.check.resumeAt = c.now + c.config.period()
 		case isWholeLost || isLost && isCarried(base, c.State.Cleaning.Expired.Start()): // What is left of the base may be the last copy of some entries.
 			job := m.begin(c, stream, topicconfig.Policy{})
 			job.lostPacks, job.relisting = c.State.GivenUp, packs.NewRelisting(base, c.State.GivenUp, job.view.Moved)
 		case isLost:
-			m.pass, m.terms = c.newPass(stream, c.State.LogID.End), wire.Compaction{}
-			m.pass.writer.Flush(&wire.Rebase{Ripened: true})
+			m.add(c, stream, wire.Compaction{}).writer.Flush(&wire.Rebase{Ripened: true})
 		default:
 			m.check.slot++
 		}

@@ -17,6 +17,7 @@ type pass struct {
 	queue    []*wire.Pack
 	sent     int
 	resendAt time.Duration
+	isHeld   bool // It may send none yet, and reads only until it has some.
 
 	job      copier // Nil while the pass waits for something else.
 	busy     bool
@@ -69,7 +70,10 @@ func (p *pass) advance(c *Cleaner) outcome {
 	case !p.busy:
 		p.queue, p.writer.Ready, p.writer.Template.Began = append(p.queue, p.writer.Ready...), nil, p.head.Began
 	}
-	if p.send(c); p.busy || p.job == nil || len(p.queue) > archiveSteps*stepPacks || len(p.queue) > 0 && p.queue[len(p.queue)-1].Rebase != nil {
+	if !p.isHeld {
+		p.send(c)
+	}
+	if p.isHeld && len(p.queue) > 0 || p.busy || p.job == nil || len(p.queue) > archiveSteps*stepPacks || len(p.queue) > 0 && p.queue[len(p.queue)-1].Rebase != nil {
 		return underWay
 	}
 	deleted := p.job.skipExpired(cleaning.Expired.Start())

@@ -154,8 +154,8 @@ func (f *Feed) startCold(r *read, l *lane) {
 	e := &errand{read: r, lane: l, began: f.now}
 	pull, source := f.plan(r, f.chunksPerTurn(l)), &tracker{old: *r.ownTrail()}
 	batches := max(1, f.roundBatches()/(len(l.waiting)+f.pacer.resting.reads()+1))
-	if l == &f.archive {
-		batches = min(batches, leastStride<<r.stride)
+	if l == &f.archive { // Each turn reads every stream's index again, so it takes at least as many batches.
+		batches = min(batches, max(leastStride, 2*len(pull.trees))<<r.stride)
 	}
 	if f.convoy.isComingFor(r) {
 		batches = 1 // It needs only to be kept alive, and with more it would stay just ahead, at the convoy's expense.

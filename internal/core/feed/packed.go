@@ -310,7 +310,8 @@ func (p *pull) prefetchViews(source *tracker) bool {
 		p.end = min(p.end, reached)
 		return false
 	}
-	_, err := index.FetchUnordered(source, lacking.blocks, index.IsBlock)
+	slices.SortFunc(lacking.blocks, func(a, b index.Pointer) int { return cmp.Compare(a.At, b.At) })
+	_, err := source.Fetch(slices.CompactFunc(lacking.blocks, func(a, b index.Pointer) bool { return a.At == b.At }), index.IsBlock)
 	return err == nil && !source.isFull()
 }
 
@@ -344,8 +345,7 @@ func (w *wants) Fetch(pointers []index.Pointer, check index.Check) ([][]byte, er
 		return nil, errNoBlock
 	case w.Recall(block) != nil:
 		return w.tracker.Fetch(pointers, check)
-	case !slices.Contains(w.blocks, block):
-		w.blocks = append(w.blocks, block)
 	}
+	w.blocks = append(w.blocks, pointers[0])
 	return nil, errPaused
 }

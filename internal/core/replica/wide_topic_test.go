@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
 )
@@ -14,7 +13,7 @@ import (
 func TestAWideTopicIsReadFromTheArchiveAboutAsCheaplyAsByItsPrefix(t *testing.T) {
 	t.Parallel()
 	const partitions, rounds, wanted, window, tooMany = 1024, 100, 6000, 256 << 10, 100
-	bug, archive := knownbug.Expect(t, "stress-1"), disk.NewArchive(1)
+	archive := disk.NewArchive(1)
 	c := newTrio(t, archive)
 	for i := range c.configs {
 		c.configs[i].Limits.SegmentBytes, c.configs[i].RetainBytes = 1<<20, 2<<20
@@ -62,6 +61,6 @@ func TestAWideTopicIsReadFromTheArchiveAboutAsCheaplyAsByItsPrefix(t *testing.T)
 		t.Fatal("even the read by a prefix is costly")
 	}
 	if cost(wire.ReadRequest{ID: 8, Streams: streams}) >= tooMany {
-		bug.Errorf("%d entries need over %d calls to the archive, and by their prefix %d", wanted, tooMany, byPrefix)
+		t.Errorf("%d entries need over %d calls to the archive, and by their prefix %d", wanted, tooMany, byPrefix)
 	}
 }
