@@ -38,7 +38,7 @@ func (c *Cleaner) Status() (status wire.RemovalStatus) {
 	if len(c.sightings) > 0 {
 		status.ErasureSeconds = uint64((c.now - c.sightings[0].at) / time.Second)
 	}
-	if status.OverdueBytes = uint64(l.cover.overdueBytes(c)); c.now-l.cover.levelAt > leasePeriods*c.config.period() {
+	if status.OverdueBytes = uint64(l.cover.overdueBytes(c)); status.OverdueBytes > 0 && c.now-l.cover.levelAt > leasePeriods*c.config.period() {
 		status.RetentionWait = "the topics that outlive the archive's retention to be copied out of its way"
 	}
 	return status
