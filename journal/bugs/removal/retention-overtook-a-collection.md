@@ -22,4 +22,7 @@ A sampling that is overtaken no longer makes its replica give up cleaning.
 **Tests.** `TestAnErasureEndsThoughRetentionOvertakesItsCollection` fails in all four of its cases without the fix. The finder's script now holds under both rules.
 The simulator has the scenario `retention-overtakes-a-collection`. The two changes to compaction have no test of their own.
 
+**A pass that is cut short again and again** has a later cut each time. So the state keeps the first cut that covers the pending erasures, and the rule collects them as it passes that.
+A collection that carries out fewer erasures voids that cut, since it copies their bytes beyond it. `TestRetentionEndsAnErasureWhoseCollectionNeverDoes`, and the planted bug `expiry-ends-an-erasure-early`.
+
 **Left.** A collector that is slower than the load copies entries which are about to expire, and its erasure takes up to one turnover.

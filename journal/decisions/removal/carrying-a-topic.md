@@ -11,7 +11,7 @@
 | Keep the segments that hold such records | Every segment holds some. |
 | A collection that keeps only those topics | It reads the whole log to keep a thousandth of it: 175 MB/s from the archive, for ever. Reads of the whole log would keep the records, though. |
 | A second log for such topics | No append or transaction could span both, and each rescue would have two moments. |
-| **A base for each partition** | It reads only that partition's index and batches. Compaction makes such bases already. |
+| **A base for each partition** | It reads only that partition, once that has been [gathered](#gathering). Compaction makes such bases already. |
 
 ## The rule
 
@@ -39,6 +39,29 @@ a topic is changed or made, such a change is planned and not yet applied, or a b
 | A read of a carried topic and a plain stream, from the oldest, begins where the plain one has nothing left, and failed as gone. | It passes what was gone when it began, and is told. |
 | Moving a partition's base walked all of its trimmed index. | A trimmed block is one gap, unread. |
 
+## Gathering
+
+The first design claimed that a pass "costs what the topic holds". On real processes it did not. With a tenth of the load in a topic of 12 partitions, each partition has a batch in every 120 KB of the log, and a read of the archive bridges such gaps.
+So each pass read the whole log, twelve times in all. At 6,000 appends a second and 100 ms, erasures stopped ending after the fourth, and the archive grew to five times its limit.
+
+| option | verdict |
+| --- | --- |
+| A request for each batch | About 5,000 batches a second, with 512 requests at once. |
+| One scan for all partitions | The log takes one stream's pass at a time, so the others' records would have to wait in memory. |
+| Copy the whole base before the disk drops its newest part | A base that is ten times what the disk keeps would be copied ten times. |
+| **Extend the base, while the disk has the entries** | One more copy of each. From then on they lie together. |
+
+A pass that *extends* starts from the old base's tree. Its cover stays at that base's first pack, and a collection moves it by that too. A partition is gathered once half of `retain_mb` has been written since its base's end,
+if it has 256 entries in that and the rule is expected to reach them, going by the log's rate. A wrong guess costs one needless copy, or the slow way.
+
+## Many partitions
+
+An independent test found two faults with 1,000 partitions of one record each, and an archive 20 ms away.
+
+- They were carried at five a second, since each pass made its round trips alone. The rule stood still for over three minutes. Now 32 passes read at once, and commit in turn.
+- The topic could not be read by its name: one job walked every partition's base, and was taken for an archive that does not answer. A look is now rehearsed on the blocks at hand, and what each stream lacks is read together.
+  It also needed [stress-1](../../bugs/reads/stress-1-a-wide-topic-from-the-archive.md) fixed.
+
 ## The judge
 
 At each `Deleted` the ledger requires every live record of a promised partition to be in a base beyond the deletion, by the settings as it parsed them itself. It now also fails a base that keeps a value and drops its tombstone.
@@ -52,5 +75,6 @@ And a rescue in mid-load kept uncommitted records, which rightly pushed others p
 ## Costs and limits
 
 - A topic that lives for n turnovers is copied n times. The archive holds its old base and its new one, and a third while the rule passes the first.
-- Partitions are carried one after another, so each turnover costs at least a commit for each.
+- Partitions commit one after another, so each turnover costs at least a commit and a block for each.
+- No quota bounds what a user has carried. To refuse appends would refuse the tombstones that shrink a table, and to stop carrying would lose data. That is a [known issue](../../../docs/known-issues.md).
 - `delete_old` still refuses such topics. It bounds the disks, where a copy has no room to wait.

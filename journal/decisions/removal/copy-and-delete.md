@@ -1,5 +1,7 @@
 # Compaction, space and erasure: copy what lives, and delete the rest
 
+**Current.** This is the mechanism. Its pace and its reading have since become [a pipeline](the-cleaner-is-a-pipeline.md), and [a cheaper erasure](an-erasure-that-costs-what-it-erases.md) is designed.
+
 2027-01-08
 
 **Problem.** A trim only hid entries, and a compacted topic kept every value. All streams share each segment, so no segment is ever wholly dead.
