@@ -88,3 +88,27 @@ func (c *trio) expectRunEndingAt(end wire.Offset) {
 		}
 	}
 }
+
+// One replica takes longer to wipe its disk than the log takes to collect the next erasure.
+func TestErasuresEndThoughAReplicaIsAlwaysACollectionBehind(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t, nil)
+	for i := range c.configs {
+		c.configs[i].Limits.UncommittedBytes = 4 * tinySegment // An erasure seals as many segments as that fills.
+	}
+	c.restart(0, 1, 2)
+	c.grow(2)
+	slow := c.Members[0]
+	if slow.Status().Role == wire.Leader {
+		slow = c.Members[1]
+	}
+	slow.Delay = func(kind store.JobKind) time.Duration {
+		return map[store.JobKind]time.Duration{store.JobRemove: 8 * time.Second}[kind]
+	}
+	for asked := 0; slow.Status().Erasures.Erased == 0; asked++ {
+		c.do(t, &wire.TopicRequest{Action: wire.EraseStream, Name: "s", Ranges: wire.OffsetRanges{{Until: 1}}})
+		if check(t, c.Wait(time.Second)); asked > 60 {
+			t.Fatalf("none has ended: %+v", slow.Status().Erasures)
+		}
+	}
+}

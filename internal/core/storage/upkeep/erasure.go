@@ -119,11 +119,14 @@ func (e *erasing) record(u *Upkeep) []wire.Command {
 		return nil
 	}
 	if e.purging.count <= e.recorded {
-		members := slices.Concat(u.State.Membership.Members, u.Node.Log().Membership().Members)
-		if u.expiry.purging || slices.ContainsFunc(members, func(m wire.Member) bool { return e.told[m.ID] < log.Collected }) {
+		wiped := log.Collected // To wait for all of those would starve the earlier ones, while a member is always a collection behind.
+		for _, member := range slices.Concat(u.State.Membership.Members, u.Node.Log().Membership().Members) {
+			wiped = min(wiped, e.told[member.ID])
+		}
+		if u.expiry.purging || wiped <= max(log.Erased, e.recorded) {
 			return nil
 		}
-		e.purging = collected{log.Collected, u.State.Deleted}
+		e.purging = collected{wiped, u.State.Deleted}
 		u.expiry.purgedBefore, u.expiry.purge = 0, purge{u.State.Deleted, restorePoint{at: u.State.LogID.End}, log.Cut}
 	}
 	hasArchive := u.State.ArchiveID != 0 || u.config.HasArchive && u.needsArchiveID() // A successor has yet to adopt it.
