@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // A queue takes every write, and when it is over its limit it sheds the newest of whoever has most, as fq_codel does. To refuse
@@ -33,6 +34,21 @@ func (q *queue) shed(limit int, refuse func(stretch)) {
 		}
 		if u.empty() {
 			q.removeUser(u)
+		}
+	}
+}
+
+// shedLate refuses the backlogs of the users whose light writes have been waiting since a moment. A backlog could then not be served in
+// time either, and its share of the service would go to writes that their senders have given up and sent again.
+func (q *queue) shedLate(arrivedBy time.Duration, refuse func(stretch)) {
+	for _, u := range q.turns {
+		if u.front.empty() || u.front.first().arrivedAt > arrivedBy {
+			continue
+		}
+		for len(u.turns) > 0 || !u.backlog.empty() {
+			w := u.dropLast(u.heaviestLine())
+			q.noteLeft(w)
+			refuse(w)
 		}
 	}
 }

@@ -136,12 +136,16 @@ const longestFrontWait = 30 * time.Millisecond
 func (r *router) holdBackHeaviest() {
 	w := &r.writes
 	w.window.SetOverloaded(r.now, w.queue.watch(r.now-longestFrontWait))
-	w.queue.shed(r.config.Limits.QueueBytes, func(excess stretch) {
+	refuse := func(excess stretch) {
 		if w.planner != nil {
 			w.planner.Shelf().NoteShedding()
 		}
 		r.answer(excess, wire.Result{Code: wire.Busy, Detail: "too many writes are waiting"})
-	})
+	}
+	w.queue.shed(r.config.Limits.QueueBytes, refuse)
+	if w.planner != nil && w.decidedAt == r.now { // A mere stall is no reason, since all may be served at once when it ends.
+		w.queue.shedLate(r.now-r.overloadWait(), refuse)
+	}
 }
 
 // refuseStuckWrites answers the writes that have waited too long in the queue. Looking at them all takes a while, so it is
