@@ -291,6 +291,10 @@ func (l *leader) stepDownIfDeposed() bool {
 		l.board.Warn(notice.LeaderStuck, "giving up term %d: a majority finds that writes are saved too slowly", l.hard.Term)
 		l.judge.tooSlowIn = l.hard.Term
 	case l.cannotReadAMajority() && !l.caretaker && !l.draining(): // If it broke off a handover, its log would only win again.
+		// It can still replicate. To step down would leave it with the best log, and so cost a second election.
+		if l.offerHandover("the writes that several replicas forward arrive malformed"); l.draining() {
+			return false
+		}
 		l.board.Warn(notice.LeaderStuck, "giving up term %d: the writes that several replicas forward arrive malformed", l.hard.Term)
 		l.judge.tooSlowIn = l.hard.Term
 	default:

@@ -313,3 +313,13 @@ func TestHeldWritesKeepTheirOrderAndAreNeverStranded(t *testing.T) {
 		t.Errorf("%d bytes are left", q.bytes)
 	}
 }
+
+func TestABacklogIsRefusedOnlyOnceLightWritesAreLate(t *testing.T) {
+	t.Parallel()
+	q, connections := jam()
+	q.shedLate(-1, func(stretch) { t.Fatal("a write was refused though none is late") })
+	refused := 0
+	if q.shedLate(0, func(s stretch) { refused += s.len() }); q.count != connections || refused != 49*connections {
+		t.Errorf("%d writes were refused and %d are left, of %d connections", refused, q.count, connections)
+	}
+}

@@ -130,8 +130,8 @@ func (r *router) advanceWrites() {
 // longestFrontWait is how long small writes are served in the order that they came. That gives the shortest tail after a brief stall.
 const longestFrontWait = 30 * time.Millisecond
 
-// holdBackHeaviest is all that a node does about overload. Once its queue has stood for a while, light connections go ahead of
-// backlogs. Once it is full, the largest backlogs are refused. Go clients send less long before that, since each result says how
+// holdBackHeaviest is how writers share an overload. Once its queue has stood for a while, light connections go ahead of
+// backlogs. Once it is full or late, the largest backlogs are refused. Go clients send less long before that, since each result says how
 // long its write waited.
 func (r *router) holdBackHeaviest() {
 	w := &r.writes

@@ -42,6 +42,8 @@ and so waits in a busy proxy's queue twice. In other seeds the handover was aban
 
 The chosen plan catches the first bug under 37 seeds of 40, where the old one did under 33. It is less apt to show the short memory, so a test of the node checks that.
 
-**Still open.** 2 of 360 seeds (57 and 305) miss the 2 s. The leader steps down within 0.4 s, but holds the best log, and the election takes the rest. Promise 5 allows 5 s.
+**It now hands over.** 2 of 360 seeds still missed the 2 s, and 4 of 361 with the faster commit rule. The leader stepped down within 0.4 s, but held the best log. In three of those four it won again
+or the others were slow to stand, and one stalled sync then used up the rest. But it can still replicate, so it now hands over, and steps down only if that fails. Then none of 360 missed, and none of 720 with the faster rule.
+A miss stays possible: one sync in about 250 takes this plan's disks over half a second, and every majority needs the same two of them.
 
 **Wrong guess.** That the rule by which load deposes nobody had excused this leader. The simulated turns take no time here, so the rule does nothing.

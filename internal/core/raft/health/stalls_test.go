@@ -30,3 +30,24 @@ func TestOnlyAReplicaThatKeepsStallingIsStarved(t *testing.T) {
 		}
 	}
 }
+
+func TestOneFreezeIsNoHiccupAndRepeatedStallsAreForgottenSoon(t *testing.T) {
+	var stalls Stalls
+	stall := func(length time.Duration) time.Duration {
+		stalls.Step(length)
+		stalls.Sample()
+		return stalls.Hiccup()
+	}
+	if hiccup := stall(5 * time.Second); hiccup != 0 {
+		t.Errorf("one freeze makes a hiccup of %v", hiccup)
+	}
+	if hiccup := stall(70 * time.Millisecond); hiccup != 70*time.Millisecond {
+		t.Errorf("with a stall of 70 ms after it, the hiccup is %v", hiccup)
+	}
+	for range 16 {
+		stall(20 * time.Millisecond)
+	}
+	if stalls.Hiccup() != 0 {
+		t.Errorf("the hiccup is still %v", stalls.Hiccup())
+	}
+}
