@@ -46,9 +46,9 @@ func (q *queue) shedLate(arrivedBy time.Duration, refuse func(stretch)) {
 			continue
 		}
 		for len(u.turns) > 0 || !u.backlog.empty() {
-			w := u.dropLast(u.heaviestLine())
-			q.noteLeft(w)
-			refuse(w)
+			late := u.dropLast(u.heaviestLine())
+			q.noteLeft(late)
+			refuse(late)
 		}
 	}
 }
