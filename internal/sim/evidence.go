@@ -114,7 +114,7 @@ func (w *world) checkElections(n *node, round conduct.Round) {
 				w.ledger.Knowledge.Granted(n.Place, body.Term)
 			}
 		case *wire.Ack:
-			w.ledger.Knowledge.Acknowledges(n.Place, envelope.Term, body.Match)
+			w.ledger.Knowledge.Acknowledges(n.Place, envelope.Term, body.Furthest())
 		}
 	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -110,8 +111,10 @@ func (in *injector) replaceDirectory(n *node, a action) bool {
 			}
 			n.Disk.CopyFrom(image)
 		case plan.CopyOver:
+			if n.hasSealedSinceBackup() {
+				n.SetAnchor(n.backupAnchor) // The directory alone must show it.
+			}
 			n.Disk.CopyOver(*n.backup, a.N%2 == 1)
-			n.SetAnchor(n.backupAnchor) // The directory alone must show it.
 		case plan.RollBack:
 			n.Disk.RollBack(*n.backup)
 			n.SetAnchor(n.backupAnchor)
@@ -138,6 +141,22 @@ func (in *injector) replaceDirectory(n *node, a action) bool {
 	in.taking.Stops = true
 	in.lasts(a.For, func() { in.start(n) })
 	return true
+}
+
+// hasSealedSinceBackup reports whether the directory has a name that its backup lacks. If not, then to put back the anchor too would
+// be a RollBack, and would have that fault's excuses.
+func (n *node) hasSealedSinceBackup() bool {
+	backup := disk.New(0)
+	backup.RollBack(*n.backup)
+	survey, err := store.TakeSurvey(backup)
+	if err != nil || survey == nil || survey.Manifest.Unnamed {
+		return true
+	}
+	return !slices.ContainsFunc(n.Disk.Names(), func(name string) bool {
+		generation, isNamed := strings.CutPrefix(name, "generation-")
+		number, _ := strconv.ParseUint(generation, 10, 64)
+		return isNamed && number <= survey.Manifest.Generation
+	})
 }
 
 func (in *injector) damageBlock(n *node, a action) bool {

@@ -15,6 +15,7 @@ import (
 // promises are what a replica has told the others, and so what its disk must keep.
 type promises struct {
 	acked wire.LogID // The term of its latest acknowledgement, and the position.
+	wrote wire.LogID // The same, of what it has only said is written. Nothing but damage or a rollback may take that.
 	voted candidacy
 	// The sightings in its latest peer status, those as it was last asked to shut down, and those once it had done so.
 	told, parting, bequeathed []wire.Sighting
@@ -65,6 +66,9 @@ func (w *world) checkPromises(n *node, round conduct.Round) {
 			if acked := (wire.LogID{Term: envelope.Term, End: body.Match}); acked.Compare(n.acked) > 0 {
 				n.acked = acked
 			}
+			if wrote := (wire.LogID{Term: envelope.Term, End: body.Furthest()}); wrote.Compare(n.wrote) > 0 {
+				n.wrote = wrote
+			}
 			n.forgetful = envelope.Standing == wire.Lost && !n.admitted
 			if w.plan.Rehearse && !w.ledger.Copies.Synced(n.Place, envelope.Term, body.Match) { // It may have a snapshot instead.
 				w.rehearsals.rehearse(n)
@@ -101,10 +105,11 @@ func (w *world) checkNoticed(n *node, round conduct.Round) {
 		excused := status.Standing == wire.Lost || w.ledger.RolledBack.Has(n.Place) || len(n.damage) > 1
 		if has := (wire.LogID{Term: status.Term, End: status.Durable}); excused {
 			n.acked, n.voted = wire.LogID{}, candidacy{}
-		} else if has.Compare(n.acked) < 0 {
-			failure.Raise(failure.LossNoticed, "replica %v acknowledged %v, and starts %v at %v",
-				n.Place, n.acked, status.Standing, has)
+		} else if has.Compare(n.acked) < 0 || has.Compare(n.wrote) < 0 && (!n.scarred || !round.Rebooted) {
+			failure.Raise(failure.LossNoticed, "replica %v acknowledged %v, had written %v, and starts %v at %v",
+				n.Place, n.acked, n.wrote, status.Standing, has)
 		}
+		n.wrote = n.acked
 	}
 	if n.forgetful && status.Standing == wire.Unproven {
 		failure.Raise(failure.LossNoticed, "replica %v trusts a directory that was empty, a copy, behind its anchor, without one, or Lost", n.Place)

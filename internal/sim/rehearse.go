@@ -170,7 +170,7 @@ func (re *rehearsals) rehearse(n *node) *store.Manifest {
 func (re *rehearsals) rehearseOn(copied *disk.Disk, n *node) *store.Manifest {
 	found, err := re.recoverFrom(copied, n)
 	if err == nil {
-		err = cmp.Or(re.judgeRecovery(n, &found.Manifest, copied), n.keptBy(&found.Manifest, n.acked), re.judgeCheckpoint(n, found))
+		err = cmp.Or(re.judgeRecovery(n, &found.Manifest, copied), n.keptBy(&found.Manifest, n.wrote), re.judgeCheckpoint(n, found))
 	}
 	if err != nil {
 		failure.Raise(failure.Recoverable, "replica %v: %v", n.Place, err)

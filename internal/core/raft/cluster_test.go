@@ -52,6 +52,7 @@ type fakeStorage struct {
 func (s *fakeStorage) SaveState(hard HardState)   { s.asked.hard, s.unsaved = hard, true }
 func (s *fakeStorage) Append(frame wire.Frame)    { s.asked.frames = append(s.asked.frames, frame) }
 func (s *fakeStorage) StateSaved() bool           { return !s.unsaved }
+func (s *fakeStorage) Written() wire.Position     { return s.durable }
 func (s *fakeStorage) Durable() wire.Position     { return s.durable }
 func (s *fakeStorage) HasRoom(wire.Position) bool { return !s.full }
 func (s *fakeStorage) HasRoomFor(wire.Frame) bool { return !s.full }

@@ -107,9 +107,9 @@ func (c *confirmations) add(round uint64, acked wire.Position) {
 // mayHaveAcked bounds what any run of this follower has acknowledged to its leader. A restart forgets that, but the log does not.
 func (f *follower) mayHaveAcked() wire.Position {
 	if f.log.Last().Term != f.hard.Term {
-		return f.acked // Nothing can have been committed on its word in this term, and its tail may not be the leader's.
+		return f.ackedWritten // Nothing can have been committed on its word in this term, and its tail may not be the leader's.
 	}
-	return max(f.acked, f.storage.Durable())
+	return max(f.ackedWritten, f.storage.Written())
 }
 
 // latest is the last round that counts under a commit position.

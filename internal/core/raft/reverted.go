@@ -158,7 +158,7 @@ func (m *memory) showsForgottenFrame(envelope *wire.Envelope) bool {
 	case *wire.PeerStatus:
 		held = body.Last
 	case *wire.Ack:
-		held = wire.LogID{Term: envelope.Term, End: body.Match}
+		held = wire.LogID{Term: envelope.Term, End: body.Furthest()}
 	}
 	return held.Term == m.hard.Term && held.End > m.log.Last().End
 }
@@ -201,12 +201,20 @@ func (l *leader) reusedMarkIn(body wire.Body) (reused wire.LogID, found bool) {
 	case *wire.Reject:
 		return body.Reused, body.Reused.End != 0
 	case *wire.Ack:
-		if !body.Digest.IsZero() && body.Match <= l.log.Last().End {
-			reused = l.log.markAt(body.Match)
-			return reused, l.log.differsAt(wire.Tip{LogID: reused, Digest: body.Digest})
+		if reused, found = l.differsFrom(body.Match, body.Digest); !found {
+			return l.differsFrom(body.Written, body.WrittenDigest)
 		}
 	}
-	return wire.LogID{}, false
+	return reused, found
+}
+
+// differsFrom reports whether this log has a frame with some other digest at a position, and gives its mark.
+func (l *leader) differsFrom(end wire.Position, digest wire.Digest128) (mark wire.LogID, differs bool) {
+	if digest.IsZero() || end > l.log.Last().End {
+		return wire.LogID{}, false
+	}
+	mark = l.log.markAt(end)
+	return mark, l.log.differsAt(wire.Tip{LogID: mark, Digest: digest})
 }
 
 // settleReusedMark stops this leader if it sealed both frames. If an earlier one did, it stops the follower (see rival.go).

@@ -18,7 +18,7 @@ type ownDisk struct {
 	// These two are for the anchor. See Acknowledged and Counted.
 	acknowledged     wire.LogID
 	counted          wire.LogID
-	lastAcknowledged wire.LogID // For the Legacy.
+	lastAcknowledged wire.LogID // For the Legacy. It may be only written.
 	nextAlarmAt      time.Duration
 	nextAloneAlarmAt time.Duration
 }
@@ -63,7 +63,10 @@ func (n *Node) Acknowledged() wire.LogID { return n.disk.acknowledged }
 func (n *Node) Counted() wire.LogID { return n.disk.counted }
 
 // noteAcknowledged must be called only while the hard state is durable.
-func (d *ownDisk) noteAcknowledged(match wire.Position) {
+func (d *ownDisk) noteAcknowledged(match, written wire.Position) {
+	if last := (wire.LogID{Term: d.hard.Term, End: written}); written != 0 && last != d.lastAcknowledged && d.log.Passes(last) {
+		d.lastAcknowledged = last
+	}
 	mark := wire.LogID{Term: d.hard.Term, End: match}
 	if match != 0 && mark.Compare(d.memory.furthestAck) > 0 {
 		d.memory.furthestAck = mark
@@ -71,7 +74,6 @@ func (d *ownDisk) noteAcknowledged(match wire.Position) {
 	if match == 0 || mark == d.acknowledged || !d.log.Passes(mark) {
 		return
 	}
-	d.lastAcknowledged = mark
 	if d.hard.Standing == wire.Proven {
 		d.acknowledged, d.counted = mark, mark
 	} else if d.isUnaccused() {

@@ -9,7 +9,7 @@ type Storage interface {
 	SaveState(HardState)
 	// Append adds a frame at the end of the log.
 	Append(wire.Frame)
-	// Truncate cuts the log back to a mark. Durable falls to it at once.
+	// Truncate cuts the log back to a mark. Written and Durable fall to it at once.
 	Truncate(wire.LogID)
 	// Erase destroys the last frames of the log, which must then be truncated.
 	Erase([]wire.Frame)
@@ -20,7 +20,9 @@ type Storage interface {
 
 	// StateSaved reports whether the latest hard state is durable.
 	StateSaved() bool
-	// Durable is how much of the log, as it now stands in memory, is durable.
+	// Written is how much of the log, as it now stands in memory, would outlast a power cut.
+	Written() wire.Position
+	// Durable is how much of that the disk could not lose without knowing.
 	Durable() wire.Position
 	// Skipped returns a new list of the parts of the log that snapshots have skipped, and that are not yet filled in.
 	Skipped() []wire.Span

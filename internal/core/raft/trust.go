@@ -216,7 +216,7 @@ func (n *Node) PartArrived(from wire.NodeID, part health.Arrival) {
 
 // judgeSelf brings a leader's opinion of itself up to date.
 func (l *leader) judgeSelf() {
-	l.diskLag.observe(l.now, l.log, l.storage.Durable())
+	l.diskLag.observe(l.now, l.log, l.storage.Written())
 	l.judge.monitor.Observe(l.now, &l.timers, health.Observation{
 		Baseline:        l.judge.baseline,
 		Replaceable:     l.judge.replaceable,

@@ -40,7 +40,10 @@ func onWritePath(event Event) bool {
 	case FromDoor, SegmentsSent, PartArrived, FromFanout:
 		return true
 	case JobDone:
-		return event.Job.Kind == store.JobFlush || event.Job.Kind == store.JobSeal || event.Job.Kind == store.JobFind
+		switch event.Job.Kind {
+		case store.JobFlush, store.JobAnchor, store.JobSeal, store.JobFind:
+			return true
+		}
 	}
 	return false
 }

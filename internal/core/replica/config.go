@@ -97,8 +97,14 @@ func (c Config) retainedSegments() int {
 	return int(c.RetainBytes/int64(c.Limits.SegmentBytes)) + beyondRetention
 }
 
-// relaySealPause is short, since a relay's frames wait behind the seals that save its proofs.
-const relaySealPause = 8 * time.Millisecond
+// sealPause is short on a relay, whose frames wait behind the seals that save its proofs. A replica's frames wait for none, and
+// each seal's syncs would slow theirs.
+func (c *Config) sealPause() time.Duration {
+	if c.Node.IsRelay() {
+		return 8 * time.Millisecond
+	}
+	return 50 * time.Millisecond
+}
 
 // flushesInFlight keeps a disk busy while the last flush's acknowledgement is on its way. Together they carry a follower's window.
 const flushesInFlight = 4

@@ -84,9 +84,9 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	r.router.writes.queue.sparseBytes = max(r.router.writes.queue.sparseBytes, 4*wire.BlockBytes)
 	r.store = store.New(recovered, store.Limits{
 		SegmentBytes: fileBytes, UnsyncedBytes: 2 * max(limits.UncommittedBytes, limits.WindowBytes),
-		KeptSegments: config.keptSegments(), MissingRanges: limits.MissingRanges, SealPause: relaySealPause,
+		KeptSegments: config.keptSegments(), MissingRanges: limits.MissingRanges, SealPause: config.sealPause(),
 		FlushesInFlight: flushesInFlight, FlushBytes: limits.WindowBytes / flushesInFlight,
-		NeverAcknowledges: config.Node.IsRelay(),
+		NeverAcknowledges: config.Node.IsRelay(), HasAnchor: config.Anchor != nil,
 	}, &r.jobs, &r.board)
 	log := raft.NewLog(upkeep.Base(r.state), recovered.Frames, manifest.Commit)
 	incarnation := wire.Incarnation(random.Uint64() | 1)

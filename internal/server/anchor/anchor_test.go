@@ -49,16 +49,101 @@ func at(end wire.Position) store.Anchor {
 	return store.Anchor{ID: 99, Reached: wire.LogID{Term: 1, End: end}}
 }
 
+func spoil(t *testing.T, f *File, blocks ...int64) {
+	t.Helper()
+	for _, offset := range blocks {
+		_, err := f.file.WriteAt([]byte("torn"), offset+headerBytes)
+		must(t, err)
+	}
+}
+
+func TestOneDamagedBlockBringsBackNoEarlierAnchor(t *testing.T) {
+	for block := range int64(fileBytes / wire.BlockBytes) {
+		settings := settingsIn(t)
+		f := open(t, settings)
+		must(t, errors.Join(f.Save(at(1)), f.writeQuickly(), f.Save(at(2))))
+		spoil(t, f, block*wire.BlockBytes)
+		f.Close()
+		if found := open(t, settings).Found; found != at(2) {
+			t.Errorf("with block %d damaged it found %+v", block, found)
+		}
+	}
+}
+
+// The later write lands first. A third call, for a frame that the first two cover, must wait all the same.
+func TestWritesOverlapAndNoneEndsAheadOfItsSync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		settings := settingsIn(t)
+		f := open(t, settings)
+		must(t, f.Save(at(0)))
+		var syncs []chan struct{}
+		f.syncData = func(*os.File) error {
+			landed := make(chan struct{})
+			syncs = append(syncs, landed)
+			<-landed
+			return nil
+		}
+		var ended [3]atomic.Bool
+		for i, end := range []wire.Position{5, 9, 7} {
+			wait := f.Hold(at(end).Reached, 0)
+			go func() { ended[i].Store(wait() == nil) }()
+			synctest.Wait()
+		}
+		if len(syncs) != 3 || ended[0].Load() || ended[1].Load() || ended[2].Load() {
+			t.Fatalf("%d syncs have begun, or a wait has ended ahead of them", len(syncs))
+		}
+		for _, i := range []int{1, 0, 2} {
+			close(syncs[i])
+			if synctest.Wait(); !ended[i].Load() {
+				t.Errorf("wait %d has outlasted its sync", i)
+			}
+		}
+		for len(f.free) > 0 {
+			s := <-f.free
+			spoil(t, f, s.offset, s.offset+wire.BlockBytes)
+		}
+		f.Close()
+		if held := open(t, settings).Found.Held; held != at(9).Reached {
+			t.Errorf("the slot that was kept has %v", held)
+		}
+	})
+}
+
+func TestAFileOfThreeBlocksKeepsItsLatestRecordThroughTornWrites(t *testing.T) {
+	for latest := range 3 {
+		settings := settingsIn(t)
+		former := make([]byte, formerFileBytes)
+		for block := range 3 {
+			age := (latest - block + 3) % 3
+			r := record{serial: uint64(9 - age), owner: store.Owner{Cluster: 7, Node: 1}, anchor: at(wire.Position(9 - age))}
+			copy(former[block*wire.BlockBytes:], r.encode())
+		}
+		must(t, os.WriteFile(settings.AnchorFile, former, 0o600))
+		for range 2 {
+			f := open(t, settings)
+			if f.Found != at(9) {
+				t.Errorf("with the latest in block %d it found %+v", latest, f.Found)
+			}
+			for len(f.free) > 0 {
+				s := <-f.free
+				spoil(t, f, s.offset, s.offset+wire.BlockBytes)
+			}
+			f.Close()
+		}
+	}
+}
+
 // A power cut may tear every block that has been written since the last sync.
 func TestTornWritesLeaveTheLastSyncedAnchor(t *testing.T) {
 	settings := settingsIn(t)
 	for end := wire.Position(1); end <= 4; end++ {
 		f := open(t, settings)
 		must(t, f.Save(at(end)))
-		for _, block := range []int64{f.nextBlock, quickBlock} {
-			_, err := f.file.WriteAt([]byte("torn"), block*wire.BlockBytes+headerBytes)
-			must(t, err)
+		for len(f.free) > 0 {
+			s := <-f.free
+			spoil(t, f, s.offset, s.offset+wire.BlockBytes)
 		}
+		spoil(t, f, quickBlock*wire.BlockBytes)
 		f.Close()
 		f = open(t, settings)
 		if f.Found != at(end) {

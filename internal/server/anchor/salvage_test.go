@@ -6,7 +6,6 @@ import (
 	"syscall"
 	"testing"
 
-	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 )
 
@@ -23,16 +22,16 @@ func (b badSectors) ReadAt(data []byte, offset int64) (int, error) {
 }
 
 func TestAnAnchorOutlivesBadSectorsWhileOneRecordIsLeft(t *testing.T) {
-	for _, bad := range [][]int64{{0}, {1}, {quickBlock}, {0, 1}, {0, 1, quickBlock}} {
+	for _, bad := range [][]int64{{2}, {3}, {quickBlock}, {0, 1, 2, 3}, {0, 1, 2, 3, quickBlock}} {
 		settings := settingsIn(t)
 		f := open(t, settings)
-		blank := f.latest
 		must(t, f.Save(at(1)))
 		must(t, f.Save(at(2)))
 		must(t, f.writeQuickly())
-		f.latest, f.Found = blank, store.Anchor{}
-		err := f.salvage(badSectors{f.file, bad})
-		if allAreBad := len(bad) == 3; allAreBad != (err != nil) || !allAreBad && f.Found != at(2) {
+		f.latest = record{owner: f.latest.owner}
+		data, err := f.salvage(badSectors{f.file, bad})
+		f.parse(data)
+		if allAreBad := len(bad) == 5; allAreBad != (err != nil) || !allAreBad && f.Found != at(2) {
 			t.Errorf("with blocks %v bad it found %+v: %v", bad, f.Found, err)
 		}
 		f.Close()

@@ -66,10 +66,10 @@ type peer struct {
 
 // term is what was said in one term.
 type term struct {
-	voteResponses []voteResponse
-	judged        bool // Its election has been checked.
-	byAll         bool // Every voter granted or abstained.
-	acked         map[*run]wire.Position
+	voteResponses  []voteResponse
+	judged         bool // Its election has been checked.
+	byAll          bool // Every voter granted or abstained.
+	acked, written map[*run]wire.Position
 
 	stoodWith [place.Limit]wire.Term // The term of each candidate's last frame.
 }
@@ -176,7 +176,7 @@ func (m *Monitor) checkSent(r *run, envelope *wire.Envelope, round Round) {
 		}
 	case *wire.Ack:
 		m.answer(r, envelope)
-		m.checkAck(r, envelope, body.Match)
+		m.checkAck(r, envelope, body)
 	case *wire.HeartbeatReply:
 		m.answer(r, envelope)
 	case *wire.Heartbeat:
@@ -190,7 +190,7 @@ func (m *Monitor) checkSent(r *run, envelope *wire.Envelope, round Round) {
 
 func (m *Monitor) term(number wire.Term) *term {
 	if m.terms[number] == nil {
-		m.terms[number] = &term{acked: map[*run]wire.Position{}}
+		m.terms[number] = &term{acked: map[*run]wire.Position{}, written: map[*run]wire.Position{}}
 	}
 	return m.terms[number]
 }

@@ -37,14 +37,17 @@ func (m *Monitor) Confirmed(by place.Place, asked Moment, answer wire.Message) {
 		by, answer, since)
 }
 
-func (m *Monitor) checkAck(r *run, envelope *wire.Envelope, match wire.Position) {
+func (m *Monitor) checkAck(r *run, envelope *wire.Envelope, ack *wire.Ack) {
 	if leader := m.ledger.LeaderOf(envelope.Term); leader.Node() != envelope.To {
 		failure.Raise(failure.Acknowledged, "replica %v follows %d in term %d, which is not its leader",
 			r.place, envelope.To, envelope.Term)
 	}
+	if ack.Written != 0 && !m.ledger.Impaired.Has(r.place) && !m.ledger.Copies.Synced(r.place, envelope.Term, ack.Written) {
+		failure.Raise(failure.Acknowledged, "replica %v says that it has written %v, which its disk has not synced", r.place, ack.Written)
+	}
 	t := m.term(envelope.Term)
-	t.acked[r], r.acked = max(t.acked[r], match), max(r.acked, match)
-	m.acks[wire.Sighting{Node: envelope.From, Reached: m.markAt(envelope.Term, match)}] = true
+	t.acked[r], t.written[r], r.acked = max(t.acked[r], ack.Match), max(t.written[r], ack.Furthest()), max(r.acked, ack.Match)
+	m.acks[wire.Sighting{Node: envelope.From, Reached: m.markAt(envelope.Term, ack.Match)}] = true
 }
 
 // markAt is the mark at a position in the log of a term's leader. An older frame can be acknowledged before the ledger has seen
@@ -57,7 +60,7 @@ func (m *Monitor) markAt(number wire.Term, end wire.Position) wire.LogID {
 }
 
 // checkCommit requires acknowledgements in this term from a majority of runs that are Proven, or that elected the leader
-// by all, or on a bet that the committed log records.
+// by all, or on a bet that the committed log records. It takes frames that are only written from no fewer than all the voters.
 func (m *Monitor) checkCommit(leader *run, round Round) {
 	before, after := round.Before, round.After
 	// A leader is its own witness.
@@ -65,19 +68,28 @@ func (m *Monitor) checkCommit(leader *run, round Round) {
 	if before == nil || before.Role != wire.Leader || before.Term != after.Term || before.Commit == after.Commit {
 		return
 	}
-	t, counted := m.term(after.Term), place.SetOf(leader.place)
+	t := m.term(after.Term)
+	var counted, written place.Set
+	if after.Durable >= after.Commit {
+		counted = place.SetOf(leader.place)
+	}
+	if m.ledger.Impaired.Has(leader.place) || m.ledger.Copies.Synced(leader.place, after.Term, after.Commit) {
+		written = place.SetOf(leader.place)
+	}
 	vouched := t.byAll || m.ledger.UnconfirmedBy(after.Term, after.Commit)
 	for r, acked := range t.acked {
 		elected := func(b voteResponse) bool {
 			return vouched && b.from == r && (b.standing != wire.Lost || t.byAll && b.remembers)
 		}
-		if acked >= after.Commit && (r.proven || r.isHeir || slices.ContainsFunc(t.voteResponses, elected)) {
-			counted |= place.SetOf(r.place)
+		if t.written[r] >= after.Commit && (r.proven || r.isHeir || slices.ContainsFunc(t.voteResponses, elected)) {
+			if written |= place.SetOf(r.place); acked >= after.Commit {
+				counted |= place.SetOf(r.place)
+			}
 		}
 	}
-	if !m.ledger.MayCommit(after.Term, after.Commit, counted) {
-		failure.Raise(failure.Acknowledged, "replica %v committed %v in term %d, and of those that count only {%v} had it",
-			leader.place, after.Commit, after.Term, counted)
+	if !m.ledger.MayCommit(after.Term, after.Commit, counted) && !m.ledger.MayCommitWritten(after.Term, before.Commit, after.Commit, written) {
+		failure.Raise(failure.Acknowledged, "replica %v committed %v in term %d, and of those that count only {%v} had it, and {%v} had written it",
+			leader.place, after.Commit, after.Term, counted, written)
 	}
 }
 

@@ -38,6 +38,8 @@ func (d *disk) StateSaved() bool {
 	return !slices.ContainsFunc(d.pending, func(w write) bool { return w.frame == nil })
 }
 
+func (d *disk) Written() wire.Position { return d.Durable() }
+
 func (d *disk) Durable() wire.Position {
 	durable := d.last().End
 	for _, w := range d.pending {

@@ -108,6 +108,21 @@ func (l *Ledger) MayCommit(term wire.Term, end wire.Position, some place.Set) bo
 	return false
 }
 
+// MayCommitWritten reports whether some replicas are all of three or more voters, and the frames between two positions in a leader's log
+// neither begin its term nor change the members.
+func (l *Ledger) MayCommitWritten(term wire.Term, from, to wire.Position, some place.Set) bool {
+	last := l.latest[term].endingBy(to)
+	if last == nil || last.voters.Count() < 3 || last.voters&^some != 0 {
+		return false
+	}
+	for frame := last; frame != nil && frame.End() > from; frame = frame.parent {
+		if frame == frame.opening || slices.Contains(l.memberships, frame) {
+			return false
+		}
+	}
+	return true
+}
+
 // Steady are the voters that every membership has had.
 func (l *Ledger) Steady() place.Set {
 	steady := l.rules.Founders

@@ -7,6 +7,7 @@ import (
 	"tideline/internal/core/base/timing"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
+	"tideline/internal/sim/disk"
 )
 
 // anchorFile is where a machine keeps its replica's anchor, apart from the disk.
@@ -24,12 +25,23 @@ func (m *Machine) Anchor() store.Anchor { return m.anchor.written }
 // SyncedAnchor is what a power cut would leave.
 func (m *Machine) SyncedAnchor() store.Anchor { return m.anchor.synced }
 
-// holdAnchor is store.Devices.Anchor.
+// holdAnchor is store.Devices.Anchor. The anchor has a device of its own, which none of the data disk's troubles reach.
 func (m *Machine) holdAnchor(frame wire.LogID, voted wire.Term) (wait func() error) {
 	file := &m.anchor
-	file.flushed, file.voted = cmp.Or(frame, file.flushed), cmp.Or(voted, file.voted)
+	if file.voted = cmp.Or(voted, file.voted); frame.Compare(file.flushed) > 0 {
+		file.flushed = frame
+	}
 	file.written = file.written.Holding(frame).Voting(voted)
+	sync := disk.Operation{Verb: disk.Sync, Name: "anchor"}
+	syncedAt := m.site.Timeline.Now() + m.diskLatency(sync)
 	return func() error {
+		t := m.site.running
+		t.onDisk = false
+		if left := syncedAt - m.site.Timeline.Now(); left > 0 {
+			if err := t.await(sync, left); err != nil {
+				return err
+			}
+		}
 		file.synced = file.synced.Holding(frame).Voting(voted)
 		return nil
 	}

@@ -55,7 +55,7 @@ func (t *task) yieldThread() {
 }
 
 func (t *task) isForLog() bool {
-	return t.kind == store.JobFlush.String() || t.kind == store.JobSeal.String()
+	return t.kind == store.JobFlush.String() || t.kind == store.JobAnchor.String() || t.kind == store.JobSeal.String()
 }
 
 func (t *task) proceed() {

@@ -14,8 +14,8 @@ import (
 // tell that from an ordinary restart. A peer's sighting tells it only while that peer is within reach, and an old disk
 // does not even know of the peers that joined later. The anchor is always within reach.
 //
-// A seal ends only once Held is durable, so the anchor covers every sealed frame. It is never ahead of an intact disk,
-// so it accuses none.
+// A frame counts as durable only once a synced Held covers it. That is raised only over frames that are written, so the anchor is
+// never ahead of an intact disk, and accuses none.
 type Anchor struct {
 	// ID is in the manifest too. It is drawn anew when an anchor has gone missing, so that the new one, which knows nothing
 	// yet, does not speak for the old disk. It is 0 only in the anchor that is missing.
@@ -23,7 +23,7 @@ type Anchor struct {
 	// Reached is the last frame that the replica acknowledged while it was Proven, in the frame's own term. Commits rest on those.
 	Reached wire.LogID
 	// Held is the same for any run whose acknowledgements may count. Those of a restarted voter do as soon as it has elected
-	// the leader, and it may never hear of its admission. The driver also raises it for each seal: see Devices.Anchor.
+	// the leader, and it may never hear of its admission. The driver also raises it ahead of each acknowledgement: see Devices.Anchor.
 	Held wire.LogID
 	// Voted is the term of the replica's latest vote, which the driver records for each seal as it does Held.
 	Voted wire.Term
@@ -163,12 +163,17 @@ func (r *Recovered) CheckAnchor(anchor Anchor, freshID uint64, board *notice.Boa
 	return anchor.Holding(m.frameToAnchor())
 }
 
-// frameToAnchor is zero if no commit can rest on the floor: none does on a Lost disk, or on a frame of an earlier term.
+// frameToAnchor is the floor, or zero.
 func (m *Manifest) frameToAnchor() wire.LogID {
-	if m.countsForNothing() || m.Floor.Term != m.Hard.Term {
+	if !m.mayAnchor(m.Floor) {
 		return wire.LogID{}
 	}
 	return m.Floor
+}
+
+// mayAnchor reports whether a commit can rest on a frame. None does on a Lost disk, or on a frame of an earlier term.
+func (m *Manifest) mayAnchor(frame wire.LogID) bool {
+	return !m.countsForNothing() && frame.Term == m.Hard.Term
 }
 
 // FallBehind makes a disk Lost for having less than some witness of it. One that is damaged may be old as well, so it no longer

@@ -10,7 +10,7 @@
 //	index-N-….set-aside   frames that an unconfirmed election replaced, kept for the operator (rare)
 //
 // [Store] is one ordered queue for all changes to the log and the manifest. Frames leave it in flushes, each one synced write and
-// several at once (flush.go). All else leaves it in seals, one at a time, behind the frames that came before (sealing.go). Frames
+// several at once (flush.go). The anchor follows them (anchoring.go). All else leaves it in seals, one at a time, behind the frames that came before (sealing.go). Frames
 // overtake a manifest unless it holds a vote, a standing or a cut. So what a restart finds is a prefix of what was asked for.
 //
 // [Recover] reads the checkpoint and the frames after it, so its work does not grow with the log. Older frames are

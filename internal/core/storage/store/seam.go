@@ -94,7 +94,7 @@ type Devices struct {
 	// Recycle, if set, takes back memory that Disk.Read returned.
 	Recycle func([]byte)
 	// Anchor, if set, begins to raise the durable Anchor.Held to a frame that is synced, and to record the term of a vote that is.
-	// Either may be zero. The function that it returns waits for that.
+	// Either may be zero, and no call lowers what another has raised. The function that it returns waits for that. Calls may overlap.
 	Anchor func(frame wire.LogID, voted wire.Term) (wait func() error)
 	// ArchivedAnchor, if set, reads the archive's copy of the anchor. It returns the zero one unless this replica's anchor signed it.
 	ArchivedAnchor func() (Anchor, error)
@@ -102,10 +102,17 @@ type Devices struct {
 	fencedAs wire.History // See fenced.
 }
 
+func (d Devices) raiseAnchor(frame wire.LogID, voted wire.Term) (wait func() error) {
+	if d.Anchor == nil {
+		return func() error { return nil }
+	}
+	return d.Anchor(frame, voted)
+}
+
 // JobKind tells a driver what a job is for, so that it can schedule, measure or sabotage it.
 type JobKind uint8
 
-// The kinds of job. Every append waits for a JobFlush. At most one JobSeal runs at a time, and votes wait for it.
+// The kinds of job. Every append waits for a JobFlush, and some for a JobAnchor. At most one JobSeal runs at a time, and votes wait for it.
 const (
 	JobFlush JobKind = iota
 	JobPrepare
@@ -122,12 +129,13 @@ const (
 	JobFind   // Reads a few blocks of streams' rows, for which an append or a read is waiting.
 	JobRows   // Any other work on the files of rows.
 	JobRecall // Reads the archive's copy of the anchor, for which an election may be waiting.
+	JobAnchor
 )
 
 func (k JobKind) String() string {
 	return [...]string{
 		"flush", "prepare", "checkpoint", "snapshot", "read", "fill", "scrub", "archive", "remove", "format", "fetch", "seal", "find", "rows",
-		"recall",
+		"recall", "anchor",
 	}[k]
 }
 
