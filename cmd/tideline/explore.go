@@ -55,6 +55,7 @@ func newExploreCommand() *cobra.Command {
 	set.IntVar(&bounds.PowerLosses, "power-losses", 1, "restarts that lose unsynced writes")
 	set.IntVar(&bounds.Rollbacks, "rollbacks", 0, "restarts that lose everything, unnoticed")
 	set.BoolVar(&bounds.Proofs, "proofs", false, "have leaders hand out proofs of their commits, which takes up to ten times as long")
+	set.BoolVar(&bounds.Anchors, "anchors", false, "make each write to the anchor an event of its own, which takes far longer")
 	set.BoolVar(&asJSON, "json", false, "print the result as one JSON object")
 	return command
 }

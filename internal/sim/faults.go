@@ -55,6 +55,8 @@ func (in *injector) upsetMachines(a action) bool {
 		do, undo = func(n *node) { n.HoldJobs(a.What, a.Time) }, func(n *node) { n.HoldJobs("", 0) }
 	case plan.HangDisk:
 		do, undo = func(n *node) { n.HangDisk(true) }, func(n *node) { n.HangDisk(false) }
+	case plan.HangAnchor:
+		do, undo = func(n *node) { n.HangAnchor(true) }, func(n *node) { n.HangAnchor(false) }
 	case plan.FailDisk:
 		do, undo = func(n *node) { n.FailNext(a.What) }, func(n *node) { n.FailNext("") }
 	case plan.Cramp:

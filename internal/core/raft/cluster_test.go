@@ -45,6 +45,8 @@ type fakeStorage struct {
 	stalled      bool
 	full         bool
 	unsaved      bool
+	anchorHangs  bool // Frames are written, and do not become durable.
+	written      wire.Position
 	durable      wire.Position
 	erased       []wire.Frame
 }
@@ -52,7 +54,7 @@ type fakeStorage struct {
 func (s *fakeStorage) SaveState(hard HardState)   { s.asked.hard, s.unsaved = hard, true }
 func (s *fakeStorage) Append(frame wire.Frame)    { s.asked.frames = append(s.asked.frames, frame) }
 func (s *fakeStorage) StateSaved() bool           { return !s.unsaved }
-func (s *fakeStorage) Written() wire.Position     { return s.durable }
+func (s *fakeStorage) Written() wire.Position     { return s.written }
 func (s *fakeStorage) Durable() wire.Position     { return s.durable }
 func (s *fakeStorage) HasRoom(wire.Position) bool { return !s.full }
 func (s *fakeStorage) HasRoomFor(wire.Frame) bool { return !s.full }
@@ -65,16 +67,18 @@ func (s *fakeStorage) Erase(frames []wire.Frame) { s.erased = append(s.erased, f
 
 func (s *fakeStorage) Truncate(to wire.LogID) {
 	s.asked.frames = slices.Clone(s.asked.frames[:frameCount(to.End)])
-	s.durable, s.unsaved = min(s.durable, to.End), true
+	s.written, s.durable, s.unsaved = min(s.written, to.End), min(s.durable, to.End), true
 }
 
 // flush reports whether it had anything to do.
 func (s *fakeStorage) flush() bool {
 	end := wire.Position(len(s.asked.frames) * wire.BlockBytes)
-	if s.stalled || !s.unsaved && s.durable == end {
+	if s.stalled || !s.unsaved && s.written == end && (s.durable == end || s.anchorHangs) {
 		return false
 	}
-	s.saved, s.unsaved, s.durable = platter{s.asked.hard, slices.Clone(s.asked.frames)}, false, end
+	if s.saved, s.unsaved, s.written = (platter{s.asked.hard, slices.Clone(s.asked.frames)}), false, end; !s.anchorHangs {
+		s.durable = end
+	}
 	return true
 }
 

@@ -29,7 +29,8 @@ type tail struct {
 	successor wire.ClusterID   // Set by a forced restart.
 	archive   store.Archive    // Nil if there is none.
 
-	keepsFrames bool // Otherwise the caches hold none.
+	anchors     map[wire.NodeID]store.Anchor // Nil if the replicas have none.
+	keepsFrames bool                         // Otherwise the caches hold none.
 }
 
 // If there is more, the leader is cut off, and seals a frame for each value.
@@ -89,7 +90,16 @@ func (c *tail) start(id wire.NodeID) {
 	if c.keepsFrames {
 		config.Limits.CacheBytes = 1 << 20
 	}
-	check(c.t, c.Start(config, store.Devices{Disk: c.disks[id], Archive: c.archive}))
+	devices := store.Devices{Disk: c.disks[id], Archive: c.archive}
+	if c.anchors != nil {
+		config.Anchor, devices.Anchor = new(c.anchors[id]), func(frame wire.LogID, voted wire.Term) func() error {
+			c.anchors[id] = c.anchors[id].Holding(frame).Voting(voted)
+			return func() error { return nil }
+		}
+	}
+	if check(c.t, c.Start(config, devices)); c.anchors != nil {
+		c.anchors[id] = c.Members[len(c.Members)-1].Anchor()
+	}
 }
 
 func (c *tail) member(id wire.NodeID) *lockstep.Member {

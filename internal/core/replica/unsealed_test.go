@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
+	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
 )
 
@@ -61,13 +63,58 @@ func TestDisksThatAcknowledgedUnsealedFramesDoNotResumeByThemselves(t *testing.T
 // See journal/bugs/consensus/N62-a-resume-beside-a-damaged-write.md.
 func TestAResumeBesideADamagedLastWriteLosesNothing(t *testing.T) {
 	t.Parallel()
-	c := &tail{t: t, strict: true}
+	t.Run("its seal shows it", func(t *testing.T) { resumeBesideADamagedLastWrite(t, nil) })
+	t.Run("its anchor shows it", func(t *testing.T) { resumeBesideADamagedLastWrite(t, map[wire.NodeID]store.Anchor{}) })
+}
+
+// settledFive has five admitted replicas, and gives the leader and the others.
+func settledFive(t *testing.T, anchors map[wire.NodeID]store.Anchor) (c *tail, leader wire.NodeID, others []wire.NodeID) {
+	c = &tail{t: t, strict: true}
 	c.begin([]wire.Write{lockstep.Append("", 0, "s", []byte("second"))})
-	c.start(c.leader)
+	c.Members, c.anchors = nil, anchors
+	for id := range wire.NodeID(5) {
+		c.start(id + 1)
+	}
 	c.write("third")
 	check(t, c.Wait(time.Second))
-	leader := c.Members[0].Status().Leader
-	others := slices.DeleteFunc([]wire.NodeID{1, 2, 3, 4, 5}, func(id wire.NodeID) bool { return id == leader })
+	leader = c.Members[0].Status().Leader
+	return c, leader, slices.DeleteFunc([]wire.NodeID{1, 2, 3, 4, 5}, func(id wire.NodeID) bool { return id == leader })
+}
+
+// The entry is answered before any anchor covers it, so the two bad disks cannot know what they have lost.
+func TestAResumeBesideTwoDisksThatLostWhatAllHadWrittenLosesNothing(t *testing.T) {
+	t.Parallel()
+	c, leader, others := settledFive(t, map[wire.NodeID]store.Anchor{})
+	before, at := maps.Clone(c.anchors), c.member(leader).Status().Commit
+	for _, m := range c.Members {
+		m.Delay = func(kind store.JobKind) time.Duration {
+			return map[store.JobKind]time.Duration{store.JobAnchor: time.Hour, store.JobSeal: time.Hour}[kind]
+		}
+	}
+	backups := []disk.Image{c.disks[others[0]].Image(), c.disks[others[1]].Image()}
+	c.write("acknowledged")
+	entries := c.member(leader).Status().Entries
+	if status := c.member(leader).Status(); status.Durable != at {
+		t.Fatalf("the leader's log is durable to %v, beyond %v", status.Durable, at)
+	}
+	c.Members, c.anchors, c.Attended = nil, before, true
+	for i, backup := range backups {
+		c.disks[others[i]].RollBack(backup)
+	}
+	for _, id := range others[:3] {
+		c.start(id)
+	}
+	c.write("after the resume")
+	check(t, c.Wait(time.Second))
+	for _, m := range c.Members {
+		if status := m.Status(); status.Entries != entries+1 || m.Posted[notice.DiskRolledBack] {
+			t.Errorf("replica %d has %d entries, not %d, or knew of its loss", status.Node, status.Entries, entries+1)
+		}
+	}
+}
+
+func resumeBesideADamagedLastWrite(t *testing.T, anchors map[wire.NodeID]store.Anchor) {
+	c, leader, others := settledFive(t, anchors)
 	c.stop(others[2])
 	c.stop(others[3])
 	c.write("just before the last")
@@ -76,6 +123,10 @@ func TestAResumeBesideADamagedLastWriteLosesNothing(t *testing.T) {
 	entries := c.member(leader).Status().Entries
 	c.Members = nil
 	c.disks[others[1]].FlipBit(store.SegmentName(at.Segment()), at.Within()+wire.StampBytes+wire.FrameHeaderBytes, 0)
+	survey, err := store.TakeSurvey(c.disks[others[1]])
+	if check(t, err); (survey.Damage == nil) != (anchors != nil) {
+		t.Fatalf("the directory alone shows this damage: %v", survey.Damage)
+	}
 	for _, id := range others[1:] {
 		c.start(id)
 	}

@@ -87,7 +87,7 @@ func (m *Monitor) checkCommit(leader *run, round Round) {
 			}
 		}
 	}
-	if !m.ledger.MayCommit(after.Term, after.Commit, counted) && !m.ledger.MayCommitWritten(after.Term, before.Commit, after.Commit, written) {
+	if !m.ledger.MayCommit(after.Term, after.Commit, counted) && !m.ledger.Copies.MayCommitWritten(after.Term, before.Commit, after.Commit, written) {
 		failure.Raise(failure.Acknowledged, "replica %v committed %v in term %d, and of those that count only {%v} had it, and {%v} had written it",
 			leader.place, after.Commit, after.Term, counted, written)
 	}

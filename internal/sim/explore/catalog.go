@@ -72,7 +72,7 @@ type move struct {
 type mail struct {
 	letters []*letter
 	hash    uint64
-	// free are the events that an inbox of these allows and that the bounds do not count: arrivals, and a sync.
+	// free are the events that an inbox of these allows and that the bounds do not count: arrivals, a sync, and a write to the anchor.
 	free eventSet
 }
 
@@ -84,6 +84,8 @@ type catalog struct {
 	letters map[uint64]*letter
 	mails   map[uint64]*mail
 	claims  map[uint64]*claim
+
+	anchorsLag bool
 
 	// Most events change nothing, so the replica that one was tried on can serve for the next.
 	spare      *replica
@@ -115,6 +117,7 @@ func (c *catalog) mail(letters []*letter) *mail {
 		byHash := func(a, b *letter) int { return cmp.Compare(a.hash, b.hash) }
 		m := &mail{letters: slices.SortedFunc(slices.Values(letters), byHash), hash: hash}
 		m.free.add(event{kind: sync})
+		m.free.add(event{kind: anchor})
 		for _, l := range letters {
 			m.free.add(event{arrive, l})
 		}
@@ -135,7 +138,7 @@ func (c *catalog) state(r *replica, parent *state, cause event) *state {
 
 func (c *catalog) rebuild(s *state) *replica {
 	if s.parent == nil {
-		return newReplica(s.id)
+		return newReplica(s.id, c.anchorsLag)
 	}
 	r := c.rebuild(s.parent)
 	r.apply(s.cause)
@@ -169,6 +172,7 @@ func (c *catalog) move(from *state, e event) move {
 func (c *catalog) eachFreeMove(from *state, inbox *mail, do func(move)) {
 	if !from.tried.includes(inbox.free) {
 		c.try(from, event{kind: sync})
+		c.try(from, event{kind: anchor})
 		for _, l := range inbox.letters {
 			c.try(from, event{arrive, l})
 		}

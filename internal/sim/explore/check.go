@@ -12,7 +12,7 @@ import (
 type summary struct {
 	broken    *state
 	led       uint64
-	claimants []*state // One for each claim, without a synced copy if there is such a one.
+	claimants []*state // One for each claim: that with the worst copy of it.
 	verdicts  map[*claim]verdict
 }
 
@@ -23,7 +23,7 @@ func summarize(states []*state) (s summary) {
 		}
 		if at := slices.IndexFunc(s.claimants, func(other *state) bool { return other.claim == one.claim }); at < 0 {
 			s.claimants = append(s.claimants, one)
-		} else if !one.synced.startsWith(one.claim.log) {
+		} else if one.copyOf(one.claim) < s.claimants[at].copyOf(one.claim) {
 			s.claimants[at] = one
 		}
 	}
@@ -31,10 +31,29 @@ func summarize(states []*state) (s summary) {
 	return s
 }
 
+// holding is how well a disk holds a log.
+type holding int
+
+const (
+	lacked holding = iota
+	written
+	anchored
+)
+
+func (s *state) copyOf(claimed *claim) holding {
+	switch {
+	case s.anchored.startsWith(claimed.log):
+		return anchored
+	case s.synced.startsWith(claimed.log):
+		return written
+	}
+	return lacked
+}
+
 // verdict is how a group stands to a claim.
 type verdict struct {
-	lacking *state // One whose disk does not hold it.
-	breach  *breach
+	worst  *state // One with the worst copy of it.
+	breach *breach
 }
 
 // breach is a broken rule, and a state for each replica that has a part in it.
@@ -68,27 +87,29 @@ func (k *situations) check(c *cluster, rolledBack int) *breach {
 	return nil
 }
 
-func (k *situations) checkClaim(c *cluster, claimant *state, copies int) *breach {
+// checkClaim counts a disk that was rolled back as having had the best copy.
+func (k *situations) checkClaim(c *cluster, claimant *state, rolledBack int) *breach {
 	witnesses := append(make([]*state, 0, replicas), claimant)
-	if claimant.synced.startsWith(claimant.claim.log) {
-		copies++
-	}
 	for _, s := range c.replicas {
 		if s.states[0].id == claimant.id {
 			continue
 		}
-		switch v := k.judge(s.group, claimant); {
-		case v.breach != nil:
+		v := k.judge(s.group, claimant)
+		if v.breach != nil {
 			return &breach{v.breach.rule, append(v.breach.witnesses, claimant)}
-		case v.lacking != nil:
-			witnesses = append(witnesses, v.lacking)
-		default:
-			copies++
 		}
+		witnesses = append(witnesses, v.worst)
 	}
-	if copies <= replicas/2 {
-		return breaks(slices.Clone(witnesses), "a frame that replica %d committed is not synced on a majority of disks",
-			claimant.id)
+	copies := [...]int{anchored: rolledBack}
+	for _, s := range witnesses {
+		copies[s.copyOf(claimant.claim)]++
+	}
+	switch {
+	case copies[written]+copies[anchored] <= replicas/2:
+		return breaks(slices.Clone(witnesses), "a frame that replica %d committed is not synced on a majority of disks", claimant.id)
+	case copies[anchored] <= replicas/2 && copies[written]+copies[anchored] < replicas:
+		// A copy that is only written could be damaged unnoticed, and its disk resume beside the one that never had it.
+		return breaks(slices.Clone(witnesses), "a frame that replica %d committed is neither anchored on a majority, nor written on all", claimant.id)
 	}
 	return nil
 }
@@ -100,8 +121,8 @@ func (k *situations) judge(g *group, claimant *state) verdict {
 		return v
 	}
 	for _, s := range g.states {
-		if !s.synced.startsWith(claimed.log) && v.lacking == nil {
-			v.lacking = s
+		if v.worst == nil || s.copyOf(claimed) < v.worst.copyOf(claimed) {
+			v.worst = s
 		}
 		switch {
 		case v.breach != nil:

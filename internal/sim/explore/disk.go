@@ -12,6 +12,10 @@ type disk struct {
 	hard    raft.HardState
 	frames  []wire.Frame
 	pending []write
+
+	// anchorLags makes a written frame durable only by a later event. unanchored counts the last frames that are waiting for theirs.
+	anchorLags bool
+	unanchored int
 }
 
 // write is one of a hard state, a frame to append, or a mark to truncate to.
@@ -21,7 +25,9 @@ type write struct {
 	cut   *wire.LogID
 }
 
-func foundingDisk() disk { return disk{hard: raft.HardState{Standing: wire.Unproven}} }
+func foundingDisk(anchorLags bool) disk {
+	return disk{hard: raft.HardState{Standing: wire.Unproven}, anchorLags: anchorLags}
+}
 
 func (d *disk) SaveState(hard raft.HardState) { d.pending = append(d.pending, write{hard: &hard}) }
 func (d *disk) Truncate(to wire.LogID)        { d.pending = append(d.pending, write{cut: &to}) }
@@ -38,16 +44,23 @@ func (d *disk) StateSaved() bool {
 	return !slices.ContainsFunc(d.pending, func(w write) bool { return w.frame == nil })
 }
 
-func (d *disk) Written() wire.Position { return d.Durable() }
+func (d *disk) Written() wire.Position { return d.uncut(d.last().End) }
+func (d *disk) Durable() wire.Position { return d.uncut(d.anchoredEnd()) }
 
-func (d *disk) Durable() wire.Position {
-	durable := d.last().End
+func (d *disk) uncut(end wire.Position) wire.Position {
 	for _, w := range d.pending {
 		if w.cut != nil {
-			durable = min(durable, w.cut.End)
+			end = min(end, w.cut.End)
 		}
 	}
-	return durable
+	return end
+}
+
+func (d *disk) anchoredEnd() wire.Position {
+	if d.unanchored == 0 {
+		return d.last().End
+	}
+	return d.frames[len(d.frames)-d.unanchored].Start()
 }
 
 // repeats counts the unfinished writes that are the same state or frame as the latest.
@@ -72,11 +85,14 @@ func (d *disk) last() wire.LogID {
 func (d *disk) finishWrite() {
 	switch w := d.pending[0]; {
 	case w.hard != nil:
-		d.hard = *w.hard
+		d.hard, d.unanchored = *w.hard, 0 // A seal covers all that is written.
 	case w.cut != nil:
 		d.frames = slices.DeleteFunc(d.frames, func(f wire.Frame) bool { return f.End() > w.cut.End })
+		d.unanchored = 0
 	default:
-		d.frames = append(d.frames, w.frame)
+		if d.frames = append(d.frames, w.frame); d.anchorLags {
+			d.unanchored++
+		}
 	}
 	d.pending = d.pending[1:]
 }

@@ -3,7 +3,8 @@
 //
 // An event is a follower or candidate standing for election, a leader proposing an entry, a disk finishing its oldest
 // write, an envelope arriving, or a replica losing power and with it the unfinished writes. A rollback puts back the
-// founding disk. An envelope stays in the network once sent, so it may arrive late, twice or never.
+// founding disk. An envelope stays in the network once sent, so it may arrive late, twice or never. With Bounds.Anchors a
+// write to the anchor is an event too. Otherwise it is part of the frame's.
 //
 // # How
 //

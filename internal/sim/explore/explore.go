@@ -21,6 +21,8 @@ type Bounds struct {
 	Rollbacks   int `json:"rollbacks"`
 	// Proofs has leaders hand out proofs of their commits. That multiplies the states, so it suits smaller bounds.
 	Proofs bool `json:"proofs"`
+	// Anchors makes a write to the anchor an event of its own, so that frames can commit in both ways. It multiplies the states too.
+	Anchors bool `json:"anchors"`
 }
 
 // Check says what is wrong with the bounds, if anything.
@@ -92,8 +94,9 @@ func newSearch(bounds Bounds) *search {
 	return &search{report: Report{Bounds: bounds}, seen: map[setting][]*cluster{}, situations: situations{
 		groups: map[uint64]*group{}, closed: map[[2]uint64]*situation{},
 		catalog: catalog{
-			hasher: hasher{fields: map[reflect.Type][]int{}, hasProofs: bounds.Proofs},
-			states: map[uint64]*state{}, letters: map[uint64]*letter{}, mails: map[uint64]*mail{}, claims: map[uint64]*claim{},
+			hasher:     hasher{fields: map[reflect.Type][]int{}, hasProofs: bounds.Proofs},
+			anchorsLag: bounds.Anchors,
+			states:     map[uint64]*state{}, letters: map[uint64]*letter{}, mails: map[uint64]*mail{}, claims: map[uint64]*claim{},
 		},
 	}}
 }
@@ -117,7 +120,7 @@ func (s *search) cover(ctx context.Context, start *cluster, progress func(Report
 func (s *search) settle() (*cluster, error) {
 	var states [replicas]*state
 	for i := range states {
-		states[i] = s.state(newReplica(wire.NodeID(i+1)), nil, event{})
+		states[i] = s.state(newReplica(wire.NodeID(i+1), s.anchorsLag), nil, event{})
 	}
 	var network []*letter
 	take := func(at int, e event) {
@@ -130,6 +133,8 @@ func (s *search) settle() (*cluster, error) {
 	for {
 		if i := slices.IndexFunc(states[:], func(s *state) bool { return s.writing && s.broken == "" }); i >= 0 {
 			take(i, event{kind: sync})
+		} else if i := slices.IndexFunc(states[:], func(s *state) bool { return s.allows(event{kind: anchor}) && s.broken == "" }); i >= 0 {
+			take(i, event{kind: anchor})
 		} else if len(network) > 0 {
 			take(int(network[0].To-1), event{arrive, network[0]})
 			network = network[1:]

@@ -29,6 +29,13 @@ func TestSmallerBoundsAreCoveredAndSafeWithProofs(t *testing.T) {
 		Bounds{Elections: 2, Proofs: true}, Bounds{Entries: 1, PowerLosses: 1, Proofs: true}, Bounds{Elections: 1, Rollbacks: 1, Proofs: true})
 }
 
+// With three voters and one bad disk, these cover both ways to commit. raft's TestNoCommitIsLostToBadDisksAndAResume has the other sizes.
+func TestSmallerBoundsAreCoveredAndSafeWithAnchors(t *testing.T) {
+	requireCoveredAndSafe(t,
+		Bounds{Elections: 1, Entries: 1, Anchors: true}, Bounds{Entries: 2, Anchors: true},
+		Bounds{Entries: 1, PowerLosses: 1, Anchors: true}, Bounds{Entries: 1, Rollbacks: 1, Anchors: true})
+}
+
 func requireCoveredAndSafe(t *testing.T, all ...Bounds) {
 	t.Parallel()
 	for _, bounds := range all {
@@ -52,6 +59,7 @@ func TestASearchThatIsStoppedIsNotComplete(t *testing.T) {
 func TestProductsHoldJustTheStatesThatAPlainSearchReaches(t *testing.T) {
 	for _, bounds := range []Bounds{
 		{Elections: 1, Entries: 1}, {Entries: 1, PowerLosses: 1}, {Elections: 1, Rollbacks: 1}, {Elections: 1, Entries: 1, Proofs: true},
+		{Entries: 2, Anchors: true},
 	} {
 		s := newSearch(bounds)
 		start, err := s.settle()
@@ -115,8 +123,8 @@ func plainSearch(s *search, start *cluster) map[[replicas]*state]bool {
 			take(int(l.To-1), event{arrive, l})
 		}
 		for i := range replicas {
-			for kind := sync; kind < eventKinds; kind++ {
-				if kind == sync || at.left[kind] > 0 {
+			for kind := anchor; kind < eventKinds; kind++ {
+				if kind <= sync || at.left[kind] > 0 {
 					take(i, event{kind: kind})
 				}
 			}

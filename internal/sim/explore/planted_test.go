@@ -22,6 +22,9 @@ var hunts = []struct {
 }{
 	{"ack-before-sync", Bounds{Entries: 1}, "not synced on a majority"},
 	{"early-self-ack", Bounds{Entries: 1}, "not synced on a majority"},
+	{"all-but-one-written", Bounds{Entries: 1, Anchors: true}, "nor written on all"},
+	{"written-acknowledged-as-durable", Bounds{Entries: 1, Anchors: true}, "nor written on all"},
+	{"written-before-its-sync", Bounds{Entries: 1, Anchors: true}, "a frame that replica 1 committed is"},
 	{"vote-cleared", Bounds{Elections: 2}, "again and again"},
 	{"vote-by-length", Bounds{Elections: 2, Entries: 1}, "without a committed frame"},
 	{"commit-beyond-match", Bounds{Elections: 1, Entries: 1}, "would commit a wrong frame"},

@@ -23,6 +23,7 @@ type eventKind uint8
 
 const (
 	arrive eventKind = iota // Of an envelope.
+	anchor                  // Of the oldest frame that is only written.
 	sync                    // Of the oldest unfinished write.
 	propose
 	stand
@@ -61,8 +62,8 @@ type claim struct {
 	term wire.Term
 }
 
-func newReplica(id wire.NodeID) *replica {
-	r := &replica{id: id, disk: foundingDisk()}
+func newReplica(id wire.NodeID, anchorLags bool) *replica {
+	r := &replica{id: id, disk: foundingDisk(anchorLags)}
 	for peer := 1; peer <= replicas; peer++ {
 		r.runs[peer] = 1
 	}
@@ -77,7 +78,7 @@ func (r *replica) start() {
 		base.Membership = base.Membership.With(wire.Member{ID: id})
 	}
 	r.said, r.disk.pending, r.disk.hard = nil, nil, r.disk.hard.Restarted(r.disk.last())
-	r.heardCommit = 0
+	r.heardCommit, r.disk.unanchored = 0, 0 // A start raises the anchor.
 	config := raft.Config{
 		Cluster: 1, ID: r.id, Incarnation: r.runs[r.id], StrictRecovery: true,
 		SegmentBytes: 1 << 30, WindowBytes: 1 << 30, MessageBytes: 1, // One frame a message, so that each can be lost alone.
@@ -127,9 +128,11 @@ func (r *replica) apply(e event) (sent []*wire.Envelope) {
 		r.node.Propose(nil, 1)
 	case sync:
 		r.disk.finishWrite()
+	case anchor:
+		r.disk.unanchored--
 	case losePower, rollBack:
 		if r.runs[r.id]++; e.kind == rollBack {
-			r.disk = foundingDisk()
+			r.disk = foundingDisk(r.disk.anchorLags)
 		}
 		r.start()
 	}
@@ -183,7 +186,7 @@ func (r *replica) offers(sent []*wire.Envelope, restarted, hasProofs bool) (offe
 				continue // A refusal can only stop what would happen if it were lost.
 			}
 		case *wire.Ack:
-			offers = append(offers, r.acknowledgements(envelope, body.Match)...)
+			offers = append(offers, r.acknowledgements(envelope, body)...)
 			continue
 		case *wire.Replicate:
 			if body.Attempt, body.Commit, body.Proof = 0, 0, ""; len(body.Frames) == 0 {
@@ -238,11 +241,13 @@ func commitToldBy(body wire.Body) wire.Position {
 
 // acknowledgements adds to an Ack those of every shorter log. The first frame's matters only to the founding, after
 // which it is committed, and lies before any frame that could admit a replica.
-func (r *replica) acknowledgements(ack *wire.Envelope, match wire.Position) (acks []*wire.Envelope) {
+func (r *replica) acknowledgements(ack *wire.Envelope, body *wire.Ack) (acks []*wire.Envelope) {
 	for _, frame := range r.frames() {
-		if frame.End() <= match && (frame.Start() > 0 || r.runs[r.id] == 1 && ack.Term == 1) {
+		if frame.End() <= body.Furthest() && (frame.Start() > 0 || r.runs[r.id] == 1 && ack.Term == 1) {
 			lesser := *ack
-			lesser.Body = &wire.Ack{Match: frame.End()}
+			if lesser.Body = (&wire.Ack{Match: frame.End()}); frame.End() > body.Match {
+				lesser.Body = &wire.Ack{Written: frame.End()}
+			}
 			acks = append(acks, &lesser)
 		}
 	}
@@ -290,7 +295,7 @@ type view struct {
 	writing   bool
 	led       uint64
 
-	log, committed, synced history
+	log, committed, synced, anchored history
 }
 
 func (r *replica) view() view {
@@ -299,7 +304,7 @@ func (r *replica) view() view {
 		id: r.id, role: r.node.Role(), term: r.node.Term(), accepting: r.node.Accepting(), runs: r.runs,
 		writing: len(r.disk.pending) > 0, led: r.led,
 		log: historyOf(frames, log.Last().End), committed: historyOf(frames, log.Commit().End),
-		synced: historyOf(r.disk.frames, r.disk.last().End),
+		synced: historyOf(r.disk.frames, r.disk.last().End), anchored: historyOf(r.disk.frames, r.disk.anchoredEnd()),
 	}
 }
 
@@ -308,6 +313,8 @@ func (v *view) allows(e event) bool {
 	switch e.kind {
 	case arrive:
 		return e.envelope.FromIncarnation >= v.runs[e.envelope.From] && (e.envelope.ToIncarnation == 0 || e.envelope.ToIncarnation == v.runs[v.id])
+	case anchor:
+		return len(v.anchored) < len(v.synced)
 	case sync:
 		return v.writing
 	case propose:

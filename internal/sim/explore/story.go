@@ -62,6 +62,8 @@ func (s step) String() string {
 	switch s.kind {
 	case arrive:
 		what = fmt.Sprintf("gets from %d: %s", s.envelope.From, trace.DescribeMessage(s.envelope.Envelope))
+	case anchor:
+		what = "raises its anchor over a frame"
 	case sync:
 		what = "finishes a write"
 	case propose:

@@ -110,13 +110,13 @@ func (l *Ledger) MayCommit(term wire.Term, end wire.Position, some place.Set) bo
 
 // MayCommitWritten reports whether some replicas are all of three or more voters, and the frames between two positions in a leader's log
 // neither begin its term nor change the members.
-func (l *Ledger) MayCommitWritten(term wire.Term, from, to wire.Position, some place.Set) bool {
-	last := l.latest[term].endingBy(to)
+func (cs *Copies) MayCommitWritten(term wire.Term, from, to wire.Position, some place.Set) bool {
+	last := cs.latest[term].endingBy(to)
 	if last == nil || last.voters.Count() < 3 || last.voters&^some != 0 {
 		return false
 	}
 	for frame := last; frame != nil && frame.End() > from; frame = frame.parent {
-		if frame == frame.opening || slices.Contains(l.memberships, frame) {
+		if frame == frame.opening || slices.Contains(cs.memberships, frame) {
 			return false
 		}
 	}

@@ -36,11 +36,9 @@ func (m *Machine) holdAnchor(frame wire.LogID, voted wire.Term) (wait func() err
 	syncedAt := m.site.Timeline.Now() + m.diskLatency(sync)
 	return func() error {
 		t := m.site.running
-		t.onDisk = false
-		if left := syncedAt - m.site.Timeline.Now(); left > 0 {
-			if err := t.await(sync, left); err != nil {
-				return err
-			}
+		t.device = anchorDisk
+		if err := t.await(sync, max(syncedAt-m.site.Timeline.Now(), 0)); err != nil {
+			return err
 		}
 		file.synced = file.synced.Holding(frame).Voting(voted)
 		return nil
@@ -70,7 +68,9 @@ func (m *Machine) writeAnchor(anchor store.Anchor) {
 	}
 	file.syncing = true
 	m.site.Timeline.After(timing.AnchorSyncPause, func() {
-		file.synced = file.written
+		if !m.trouble.anchorHung {
+			file.synced = file.written
+		}
 		file.syncing = false
 	})
 }

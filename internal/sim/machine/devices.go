@@ -10,13 +10,14 @@ import (
 
 // diskTrouble is what is wrong with a disk's behaviour, as opposed to its contents.
 type diskTrouble struct {
-	slowness  time.Duration
-	hung      bool
-	unmounted bool          // The archive is not mounted.
-	failing   string        // The operation that is to fail: a verb, or "job/verb".
-	cramped   string        // The same, of one that is to find no room.
-	held      string        // The kind of job whose results come late,
-	heldFor   time.Duration // by up to this.
+	slowness   time.Duration
+	hung       bool
+	anchorHung bool
+	unmounted  bool          // The archive is not mounted.
+	failing    string        // The operation that is to fail: a verb, or "job/verb".
+	cramped    string        // The same, of one that is to find no room.
+	held       string        // The kind of job whose results come late,
+	heldFor    time.Duration // by up to this.
 }
 
 // SlowDisk adds up to this much to each operation.
@@ -35,6 +36,13 @@ func (m *Machine) HoldsARead() bool {
 // HangDisk keeps every operation from ending, or lets them end.
 func (m *Machine) HangDisk(hung bool) {
 	if m.trouble.hung = hung; m.process != nil {
+		m.process.unpark()
+	}
+}
+
+// HangAnchor is HangDisk for the anchor's device.
+func (m *Machine) HangAnchor(hung bool) {
+	if m.trouble.anchorHung = hung; m.process != nil {
 		m.process.unpark()
 	}
 }
@@ -71,7 +79,7 @@ func (m *Machine) beforeOperation(operation disk.Operation) error {
 	if t == nil {
 		return nil // The cluster is being founded.
 	}
-	t.onDisk = true
+	t.device = dataDisk
 	takes := m.diskLatency(operation) + chance.Between(m.diskRandom, 0, m.trouble.slowness)
 	if now := m.site.Timeline.Now(); operation.Verb == disk.Read || operation.Verb == disk.Write {
 		takes += m.bandwidth.Pass(now, operation.Length) - now
@@ -113,7 +121,7 @@ func (s *Site) AddArchive() {
 	a.KeepsVersions = true
 	a.Before = func(operation disk.Operation) error {
 		t := s.running
-		t.onDisk = false
+		t.device = noDevice
 		takes := random.Latency(s.Speeds.Archive) + chance.Between(random, 0, a.Slowness)
 		err := t.await(operation, t.overlap.Wait(takes))
 		isReverted := t.process.machine.site != s // Its connection has not outlived that.

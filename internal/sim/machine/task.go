@@ -22,7 +22,21 @@ type task struct {
 	began     time.Duration
 	run, wake func() // Bound once, since a task is used again and again.
 	scratch   *disk.Scratch
-	onDisk    bool // It is waiting for the machine's own disk.
+	device    device // That it is waiting for.
+}
+
+// device is one of the machine's own.
+type device uint8
+
+const (
+	noDevice device = iota
+	dataDisk
+	anchorDisk
+)
+
+func (t *task) isHung() bool {
+	trouble := &t.process.machine.trouble
+	return t.device == dataDisk && trouble.hung || t.device == anchorDisk && trouble.anchorHung
 }
 
 // startTask runs a job as a coroutine, and then hands it back. Each is a little late, as it would be on another thread.
@@ -61,7 +75,7 @@ func (t *task) isForLog() bool {
 func (t *task) proceed() {
 	switch p := t.process; {
 	case p.dead:
-	case p.frozen || t.onDisk && p.machine.trouble.hung:
+	case p.frozen || t.isHung():
 		p.parked = append(p.parked, t)
 	case t.coroutine == nil:
 		p.tasks = slices.DeleteFunc(p.tasks, func(other *task) bool { return other == t })
@@ -75,7 +89,7 @@ func (t *task) proceed() {
 			p.post(replica.JobDone{Job: job})
 		}
 	case t.resume():
-		t.coroutine, t.onDisk = nil, false
+		t.coroutine, t.device = nil, noDevice
 		t.yieldThread()
 	}
 }

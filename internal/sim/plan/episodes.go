@@ -32,7 +32,7 @@ func (d *drawing) episodes() []func() {
 		d.partition, d.mute, d.degrade, d.filter, d.stallClients,
 		d.upsetDisk, d.fillDisks, d.upsetArchive, d.damage, d.replaceDirectory,
 		d.handOver, d.changeMembers, d.churnLeaders, d.strandLeader, d.lagThenReturn, d.crashInRecovery, d.forget,
-		d.inheritTail, d.rivals, d.linger, d.oversleep, d.hideLeader, d.quiet, d.scatter,
+		d.inheritTail, d.rivals, d.linger, d.oversleep, d.hideLeader, d.quiet, d.scatter, d.outrunAnchors,
 		d.changeMembers, d.changeMembers, d.damage, d.upsetDisk, // These have many forms, so each would be rare.
 	}
 }
@@ -231,6 +231,7 @@ func (d *drawing) upsetDisk() {
 			For: d.length(),
 		},
 		Step{Verb: HangDisk, Who: d.victim, For: d.length()},
+		Step{Verb: HangAnchor, Who: d.someOrAll(), For: d.length()},
 		Step{Verb: FailDisk, Who: d.victim, What: pickWord(d.random, "sync sync write read allocate sync-directory remove")},
 		// The stream of appends would nearly always get to a failure before the rare jobs did.
 		Step{Verb: FailDisk, Who: d.someOrAll(), What: pickWord(d.random, "checkpoint snapshot fill prepare open") + "/" +

@@ -117,6 +117,7 @@ const (
 const (
 	SlowDisk      Verb = "slow the disk of WHO by TIME"
 	HangDisk      Verb = "hang the disk of WHO"
+	HangAnchor    Verb = "hang the anchor of WHO"
 	FailDisk      Verb = "fail the next WHAT of WHO"             // WHAT is as for an await.
 	Cramp         Verb = "find no room for the next WHAT of WHO" // A write too, as on a file system that copies on write.
 	FillDisk      Verb = "fill the disk of WHO"
@@ -266,7 +267,7 @@ func Verbs() []Verb {
 		Wait, AwaitNotice, AwaitMessage, AwaitDisk,
 		Crash, CutPower, Shutdown, Start, Freeze, Drift, Leap, Skew, HoldJobs, CrashClient, Quiet, Lie,
 		Cut, Mute, Stall, Flap, Filter, Hold, Forge, Lose, Garble, Duplicate, Reorder, Echo, Delay, Throttle, BreakConnections,
-		SlowDisk, HangDisk, FailDisk, Cramp, FillDisk, FailArchive, SlowArchive, WrongArchive, DamageArchive,
+		SlowDisk, HangDisk, HangAnchor, FailDisk, Cramp, FillDisk, FailArchive, SlowArchive, WrongArchive, DamageArchive,
 		SpoilArchive, Rot, RotStates, Unmount, FillArchive,
 		BackUp, Wipe, CopyBack, CopyOver, RollBack, RollBackDisk, RollBackVolumes, LoseAnchor, SwapDisk, AlienDisk,
 		FlipBit, Stale, Misdirect, Spoil, DamageIndex, Scatter,

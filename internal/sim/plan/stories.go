@@ -220,6 +220,23 @@ func (d *drawing) forget() {
 	d.wait(time.Second)
 }
 
+// outrunAnchors has frames commit that no anchor covers, and cuts the power. Two disks then lose them and cannot know, and return
+// with one other. One voter may have been left out, which is right only if those frames did not commit.
+func (d *drawing) outrunAnchors() {
+	const off = 3 * time.Second
+	if d.random.OneIn(3) {
+		d.add(Step{Verb: HangDisk, Who: d.one(), For: moment})
+	}
+	d.add(Step{Verb: HangAnchor, Who: All, For: moment}, Step{Verb: BackUp, Who: All})
+	d.add(Step{Verb: Wait, Time: chance.Scale(d.random, time.Millisecond, moment)}, Step{Verb: CutPower, Who: All, For: off + d.length()})
+	bad := d.one() + "," + d.one()
+	d.add(chance.Pick(d.random,
+		Step{Verb: RollBackDisk, Who: bad, For: time.Millisecond},
+		Step{Verb: chance.Pick(d.random, FlipBit, Stale), Who: bad, What: "tail", N: d.random.Below(1000)},
+	))
+	d.add(Step{Verb: Start, Who: bad + "," + d.one()}, Step{Verb: Wait, Time: off}, Step{Verb: Resume})
+}
+
 // outrunCommit has replica 5 sent a snapshot of frames that it already holds. For that, its log must run further ahead
 // of its commit position than the cache is long, and end in frames that the next leader lacks.
 func (d *drawing) outrunCommit() {

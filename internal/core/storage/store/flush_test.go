@@ -35,7 +35,7 @@ func (r *rig) take(kind store.JobKind, after time.Duration) (taken []*store.Job)
 
 func (r *rig) run(jobs ...*store.Job) {
 	for _, job := range jobs {
-		job.Run(store.Devices{Disk: r.disk})
+		job.Run(r.devices())
 		job.Finish()
 		r.notePromises()
 	}
@@ -57,7 +57,7 @@ func newEarlierRig(t *testing.T) *rig {
 	return r
 }
 
-func TestAFrameIsDurableOnlyOnceItIsSealed(t *testing.T) {
+func TestWithNoAnchorAFrameIsDurableOnlyOnceItIsSealed(t *testing.T) {
 	r := newLeadingRig(t)
 	var verbs []disk.Verb
 	r.disk.After = func(operation disk.Operation) { verbs = append(verbs, operation.Verb) }

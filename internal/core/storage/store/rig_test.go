@@ -14,7 +14,7 @@ import (
 	"tideline/internal/sim/disk"
 )
 
-const segmentBytes = 4 * wire.BlockBytes
+const segmentBytes, sealPause = 4 * wire.BlockBytes, 50 * time.Millisecond
 
 var owner = store.Owner{Cluster: 7, Node: 1}
 
@@ -27,7 +27,8 @@ type rig struct {
 	store   *store.Store
 	now     time.Duration
 	random  *rand.Rand
-	isHasty bool // It has several flushes in flight.
+	anchor  *store.Anchor // Nil if it has none.
+	isHasty bool          // It has several flushes in flight.
 	// acknowledgesUnsealed leaves the disks that 59dc9c7f did, which must still recover.
 	acknowledgesUnsealed bool
 
@@ -62,8 +63,23 @@ func (r *rig) open() *store.Recovered {
 	if r.isHasty {
 		limits.FlushesInFlight, limits.FlushBytes = 4, wire.BlockBytes
 	}
+	if r.anchor != nil {
+		limits.HasAnchor, limits.SealPause = true, sealPause
+		*r.anchor = recovered.CheckAnchor(*r.anchor, r.random.Uint64()|1, &r.board)
+	}
 	r.store = store.New(recovered, limits, &r.jobs, &r.board)
 	return recovered
+}
+
+func (r *rig) devices() store.Devices {
+	devices := store.Devices{Disk: r.disk}
+	if r.anchor != nil {
+		devices.Anchor = func(frame wire.LogID, voted wire.Term) func() error {
+			*r.anchor = r.anchor.Holding(frame).Voting(voted)
+			return func() error { return nil }
+		}
+	}
+	return devices
 }
 
 func lastOf(log []wire.Frame) wire.LogID {
@@ -134,7 +150,7 @@ func (r *rig) begin() (finish func() bool) {
 	}
 	return func() bool {
 		for _, job := range jobs {
-			job.Run(store.Devices{Disk: r.disk})
+			job.Run(r.devices())
 			job.Finish()
 			r.notePromises()
 		}

@@ -1,0 +1,133 @@
+package store_test
+
+import (
+	"testing"
+	"time"
+
+	"tideline/internal/core/raft"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+// newAnchoredRig has a frame in the log, and has just sealed it.
+func newAnchoredRig(t *testing.T) *rig {
+	r := newHastyRig(t, 1)
+	r.anchor = new(store.Anchor)
+	r.open()
+	r.enterTerm()
+	r.drain()
+	r.append(1)
+	for r.run(r.take(store.JobSeal, sealPause)...); r.store.Saved().Floor != lastOf(r.log); {
+		r.run(r.take(store.JobSeal, 0)...)
+	}
+	return r
+}
+
+// write appends a frame and flushes it. It returns the writes to the anchor that then begin.
+func (r *rig) write() []*store.Job {
+	r.append(1)
+	r.run(r.take(store.JobFlush, 0)...)
+	return r.take(store.JobAnchor, 0)
+}
+
+func TestAFrameIsDurableOnceTheAnchorHasFollowedIt(t *testing.T) {
+	r := newAnchoredRig(t)
+	before := lastOf(r.log)
+	r.append(1)
+	flushes := r.take(store.JobFlush, 0)
+	if early := r.take(store.JobAnchor, 0); len(early) > 0 || r.anchor.Held != before || r.store.Written() != before.End {
+		t.Fatalf("while the frame is being written, the anchor is at %v and the log is written to %v", r.anchor.Held, r.store.Written())
+	}
+	if r.run(flushes...); r.store.Written() != lastOf(r.log).End || r.store.Durable() != before.End {
+		t.Fatalf("after the flush the log is written to %v, and durable to %v", r.store.Written(), r.store.Durable())
+	}
+	if r.run(r.take(store.JobAnchor, 0)...); r.store.Durable() != lastOf(r.log).End || r.store.Saved().Floor != before {
+		t.Fatalf("after the anchor's write the log is durable to %v, and sealed to %v", r.store.Durable(), r.store.Saved().Floor)
+	}
+	if r.run(r.take(store.JobSeal, sealPause)...); r.store.Saved().Floor != lastOf(r.log) {
+		t.Errorf("after the pause the log is sealed to %v", r.store.Saved().Floor)
+	}
+}
+
+func TestTheAnchorShowsDamageToAFrameThatIsDurableAndNotSealed(t *testing.T) {
+	for _, isDamaged := range []bool{false, true} {
+		r := newAnchoredRig(t)
+		r.run(r.write()...)
+		r.disk.LoseUnsynced()
+		if at := r.log[1].Start(); isDamaged {
+			r.disk.FlipBit(store.SegmentName(at.Segment()), at.Within()+wire.StampBytes+wire.FrameHeaderBytes, 0)
+		}
+		if standing := r.open().Standing(); (standing == wire.Lost) != isDamaged {
+			t.Errorf("it is %t that the frame is damaged, and the disk is %v", isDamaged, standing)
+		}
+	}
+}
+
+func TestAHungAnchorSoonStopsWhatIsWrittenFromCounting(t *testing.T) {
+	r := newAnchoredRig(t)
+	var hung []*store.Job
+	for range store.AnchorWritesInFlight + 2 {
+		hung = append(hung, r.write()...)
+	}
+	if len(hung) != store.AnchorWritesInFlight || r.store.Written() != r.log[len(hung)].End() || r.store.Durable() != r.log[0].End() {
+		t.Fatalf("beside %d hung writes the log is written to %v, and durable to %v", len(hung), r.store.Written(), r.store.Durable())
+	}
+	r.run(hung[len(hung)-1])
+	if r.run(hung[0]); r.store.Written() != lastOf(r.log).End || r.store.Durable() != r.log[len(hung)].End() {
+		t.Errorf("once the last and the first have landed the log is written to %v, and durable to %v", r.store.Written(), r.store.Durable())
+	}
+}
+
+func TestALateWriteToTheAnchorUndoesNoCut(t *testing.T) {
+	r := newAnchoredRig(t)
+	late := r.write()
+	r.enterTerm()
+	r.truncate(1)
+	r.drain()
+	if r.run(late...); r.store.Written() != lastOf(r.log).End || r.store.Durable() != lastOf(r.log).End {
+		t.Errorf("the log ends at %v, is written to %v, and durable to %v", lastOf(r.log), r.store.Written(), r.store.Durable())
+	}
+	if standing := r.open().Standing(); standing == wire.Lost {
+		t.Error("the anchor accuses the intact disk")
+	}
+}
+
+func TestAFrameWaitsForItsSealWhereTheAnchorWouldNotShowItsLoss(t *testing.T) {
+	for name, prepare := range map[string]func(*rig){
+		"of an earlier term": func(r *rig) { r.store.SaveState(raft.HardState{Term: r.term + 1, Standing: wire.Proven}) },
+		"on a Lost disk":     func(r *rig) { r.store.SaveState(raft.HardState{Term: r.term, Standing: wire.Lost}) },
+		"short of a cut":     func(r *rig) { r.append(1, 1); r.drain(); r.truncate(2) },
+		"with no anchor":     func(r *rig) { r.anchor = nil; r.open() },
+		"with a new anchor":  func(r *rig) { r.anchor = new(store.Anchor); r.open() },
+	} {
+		r := newAnchoredRig(t)
+		prepare(r)
+		r.drain()
+		r.append(1)
+		r.run(r.take(store.JobFlush, 0)...)
+		seals := r.take(store.JobSeal, 0)
+		if r.store.Written() != r.log[0].End() {
+			t.Errorf("a frame %s counts as written ahead of its seal", name)
+		}
+		if r.run(seals...); r.store.Durable() != lastOf(r.log).End {
+			t.Errorf("a frame %s is not sealed at once", name)
+		}
+	}
+}
+
+// That bounds what a backup of both the directory and the anchor can lack, and still pass.
+func TestASealThatIsLateHoldsUpFramesThoughTheAnchorWorks(t *testing.T) {
+	r := newAnchoredRig(t)
+	r.run(r.write()...)
+	hung := r.take(store.JobSeal, sealPause)
+	r.take(store.JobSeal, store.MaxSealLag)
+	r.run(r.write()...)
+	r.take(store.JobSeal, time.Millisecond)
+	if r.run(r.write()...); r.store.Written() != r.log[2].End() || r.store.Durable() != r.log[2].End() {
+		t.Fatalf("beside a late seal the log is written to %v, and durable to %v", r.store.Written(), r.store.Durable())
+	}
+	r.run(hung...)
+	if r.run(r.take(store.JobAnchor, 0)...); r.store.Durable() != lastOf(r.log).End {
+		t.Errorf("once it has ended the log is durable to %v", r.store.Durable())
+	}
+}
