@@ -25,6 +25,7 @@ prove that their disks are current, the cluster waits for every voter. Bringing 
 replicas in their places, ends that wait at no risk. This command ends it on your word instead.
 
 IF A WAITING REPLICA'S MACHINE WAS RESTORED FROM AN IMAGE OR A SNAPSHOT, ACKNOWLEDGED ENTRIES CAN BE LOST.
+A machine counts as restored if both its data and its anchor were put back, by any means.
 
 The word covers only the processes that are in touch now, and ends at the next commit. It needs the admin right.
 Without the flag, the command says what it would do.

@@ -1294,7 +1294,7 @@ A trace of the unconfirmed elections in the core's short tests found more than h
 which joined `TestStoriesOfABetWaitUnderTheDefault`.
 
 One twin failed, as L72. In story 36 a survivor loses the stamp of its last frame, which is committed, and `force-restart` leaves that frame out with no report of damage. It had no entries, but could have had.
-By reading, a sealed frame needs no stamp, and an unsealed one without its stamp passes for a torn write. That is the [known cost](../../docs/recovery.md#written-and-sealed) of acknowledging before the seal, but here the bytes are
+By reading, a sealed frame needs no stamp, and an unsealed one without its stamp passes for a torn write. That is the [known cost](../../docs/recovery.md#written-anchored-and-sealed) of acknowledging before the seal, but here the bytes are
 still on the disk, and a rescue could set them aside. No fix was tried. The stories had never run under the default, and only these and the usual ones have now.
 
 ## A rescued cluster that trims by its own settings

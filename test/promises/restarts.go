@@ -311,11 +311,46 @@ func damageUnsealed(c *cluster, resumes bool) {
 		c.long()
 	})
 	if resumes {
-		// The word is true. It is given from the relay's machine, since the clients' own cannot reach them.
-		c.fault("resume")
-		sh("ip netns exec n%d %s resume --addr %s --no-machine-was-restored", c.relay().slot, c.program, back[0].native())
-		c.sleep(2, 2)
+		resumeUnseen(c, back[0])
 	}
+	unveil()
+	c.start(c.everyone()...)
+	c.long()
+}
+
+// resumeUnseen gives a true word. It comes from the relay's machine, since the clients' own cannot reach the replicas.
+func resumeUnseen(c *cluster, through *node) {
+	c.fault("resume")
+	sh("ip netns exec n%d %s resume --addr %s --no-machine-was-restored", c.relay().slot, c.program, through.native())
+	c.sleep(2, 2)
+}
+
+// damageUnanchored has one last append confirmed while every anchor's device hangs, since all five replicas have written it. After a
+// power cut it is damaged on two, which cannot know. They start beside one other, and the operator resumes.
+func damageUnanchored(c *cluster) {
+	defer c.span("void", 0, "")()
+	n := c.ranked()
+	c.kill(c.relay())
+	c.clients.hushed.Store(true)
+	c.sleep(1.5, 1.5)
+	c.fault("hung anchor", n...)
+	for _, each := range n {
+		each.system.say("hold", 1)
+	}
+	last := c.newAppend("last-write", 100, "s1")
+	if c.web().append(n[0], last, 500*time.Millisecond).Outcome != Saved {
+		panic(unstaged("the last write was not saved ahead of the anchors"))
+	}
+	c.powerOff(n...)
+	c.random.Shuffle(len(n), func(i, j int) { n[i], n[j] = n[j], n[i] })
+	_, value, _ := last.entry(0)
+	flip(c, n[0], value)
+	flip(c, n[1], value)
+	unveil := noWitnesses(c, n[:3]...)
+	c.clients.hushed.Store(false)
+	c.start(n[:3]...)
+	c.long()
+	resumeUnseen(c, n[0])
 	unveil()
 	c.start(c.everyone()...)
 	c.long()

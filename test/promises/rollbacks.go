@@ -307,7 +307,7 @@ func displaced(c *cluster) {
 	c.start(old)
 }
 
-// hungAnchors stops the devices that hold the anchors. By P67 no entry is acknowledged ahead of them.
+// hungAnchors stops the devices that hold the anchors. By P67 a replica runs at most eight writes ahead of its anchor.
 func hungAnchors(c *cluster) {
 	hang := func(nodes ...*node) func() {
 		c.fault("hung anchor", nodes...)
@@ -322,7 +322,15 @@ func hungAnchors(c *cluster) {
 	c.inTurn(
 		func(n []*node) { c.during(hang(n[0], n[1]), func() { c.sleep(8, 8) }) },
 		func(n []*node) {
-			c.during(hang(n[:3]...), func() { c.powerless("P67", func() { c.sleep(6, 6) }) })
+			c.during(hang(n[:3]...), func() {
+				const mostAhead = 8
+				saved := 0
+				for saved <= mostAhead && c.web().append(n[0], c.newAppend("unanchored", 100, "s1"), 200*time.Millisecond).Outcome == Saved {
+					saved++
+				}
+				c.probe("P67", saved <= mostAhead, "%d appends in a row were saved while three anchors hung", saved)
+				c.powerless("P67", func() { c.sleep(6, 6) })
+			})
 			c.long()
 		},
 	)

@@ -171,6 +171,7 @@ var rounds = withCollections(withTwins([]*round{
 	{name: "reclaim", about: "trimmed entries give their room back, twice, beside compaction and faults", play: (*cluster).flood, after: reclaim, settings: "segment_mb = 4", waits: true},
 	{name: "shipments", about: "streams and client IDs leave memory, and are closed, deleted and begun again, through faults and a restore", play: (*cluster).short, after: shipments, settings: small + "\nretain_mb = 64\nsegment_seconds = 2", archive: true},
 	{name: "shipments-expire", about: "the same under delete_old, so that streams expire", play: (*cluster).short, after: shipments, settings: "segment_mb = 2\nretain_mb = 48\ndelete_old = true"},
+	{name: "unanchored-resume", about: "a write that no anchor covers is confirmed, and damaged on two disks; three return, and resume", play: damageUnanchored, settings: small, markApart: true, light: true},
 	{name: "dormant", about: "Kafka's producers and issued IDs are shelved and woken, through faults and power cuts in checkpoints", play: (*cluster).short, after: dormant, settings: small, tables: littleState},
 	{name: "dormant-files", about: "the same, while a flood of streams pushes those rows to the files", play: (*cluster).short, after: dormantInFiles, settings: retaining, archive: true, tables: littleState},
 	{name: "dormant-groups", about: "groups' offsets are shelved, which takes six minutes, and are woken through faults and a restore", play: (*cluster).short, after: dormantGroups, settings: small + "\nsegment_seconds = 2", archive: true, waits: true},

@@ -97,7 +97,7 @@ var specialCases = []struct{ promise, rounds, older string }{
 	{"P53", "rescue", "P30"},
 	{"P54", "upgrade", "P1 P2 P3 P4 P14 P16 P18 P27"},
 	{"P56", "mark archived removed", "P1 P2 P6"},
-	{"P57", "bit bit-power unsealed unsealed-resume", "P1 P19"},
+	{"P57", "bit bit-power unsealed unsealed-resume unanchored-resume", "P1 P19"},
 	{"P58", "twins", "P14 P15"},
 	{"P59", "delete-old resize unmounted", "P27"},
 	{"P60", "double", "P1 P2"},

@@ -34,7 +34,9 @@ func (p *process) startJob(work func(store.Devices), done func()) {
 		devices.Archive = p.run.archive
 	}
 	j := &job{process: p, done: done}
-	devices.Together = j.together
+	if devices.Together = j.together; !p.id.IsRelay() {
+		devices.Anchor = j.raiseAnchor
+	}
 	j.coroutine = p.run.coroutines.New(func() { work(devices) })
 	j.resumeFunc = j.resume
 	p.run.clock.After(hardware.Microseconds(p.run.profile.Processor.WakeUS), j.resumeFunc)
@@ -77,6 +79,24 @@ func (j *job) work(bytes int) time.Duration {
 	return j.process.machine.Work(hardware.Microseconds(costs.JobUS) + hardware.Transfer(bytes, costs.JobMBPerS*1e6))
 }
 
+// beginSync returns when it will end.
+func (j *job) beginSync() time.Duration {
+	n := j.process.node
+	speeds := &n.run.profile.Disk
+	n.counts.syncs++
+	return j.work(0) + hardware.Milliseconds(speeds.SyncMS+speeds.JitterMS*n.run.random.ExpFloat64()) + n.syncDelay
+}
+
+// raiseAnchor takes as long as a small write and its sync would on a second disk like the first.
+func (j *job) raiseAnchor(wire.LogID, wire.Term) (wait func() error) {
+	r := j.process.run
+	syncedAt := j.beginSync() + hardware.Milliseconds(r.profile.Disk.OperationMS)
+	return func() error {
+		j.sleepUntil(max(syncedAt, r.now()))
+		return nil
+	}
+}
+
 // useDisk makes a disk the node's own.
 func (n *node) useDisk(d *disk.Disk) {
 	d.Pool = &n.run.blobs
@@ -94,9 +114,7 @@ func (n *node) awaitDisk(operation disk.Operation) error {
 	speeds := &r.profile.Disk
 	switch operation.Verb {
 	case disk.Sync, disk.SyncDirectory:
-		n.counts.syncs++
-		takes := hardware.Milliseconds(speeds.SyncMS + speeds.JitterMS*r.random.ExpFloat64())
-		j.sleepUntil(j.work(0) + takes + n.syncDelay)
+		j.sleepUntil(j.beginSync())
 	case disk.Read, disk.Write:
 		for left := operation.Length; left > 0; left -= stepBytes {
 			bytes := min(left, stepBytes)

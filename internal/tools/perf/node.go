@@ -37,7 +37,8 @@ type node struct {
 	noArchive bool
 	counts    nodeCounts
 
-	mark replica.MemoryMark // No modelled fault is a reboot.
+	mark   replica.MemoryMark // No modelled fault is a reboot.
+	anchor store.Anchor
 }
 
 // nodeCounts only ever grow.
@@ -99,14 +100,16 @@ func (n *node) start() {
 	var opened *replica.Replica
 	var err error
 	config := n.config
-	config.MemoryMark = new(n.mark)
+	if config.MemoryMark = new(n.mark); !n.id.IsRelay() {
+		config.Anchor = new(n.anchor)
+	}
 	open := func(devices store.Devices) { opened, err = replica.Open(config, devices.Disk, seed) }
 	p.startJob(open, func() {
 		if err != nil {
 			n.run.fail(fmt.Errorf("node %d did not start: %w", n.id, err))
 			return
 		}
-		p.replica = opened
+		p.replica, n.anchor = opened, opened.Anchor()
 		p.replica.Describe(&p.status)
 		p.wake()
 	})
@@ -244,7 +247,7 @@ func (p *process) endTurn() {
 		return
 	}
 	effects := p.effects
-	p.mark = effects.MemoryMark
+	p.mark, p.anchor = effects.MemoryMark, effects.Anchor
 	for _, job := range effects.Jobs {
 		p.startJob(job.Run, func() { p.post(replica.JobDone{Job: job}, 0) })
 	}
