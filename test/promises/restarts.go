@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"io"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -334,7 +335,11 @@ func damageUnanchored(c *cluster) {
 	c.clients.hushed.Store(true)
 	c.sleep(1.5, 1.5)
 	c.fault("hung anchor", n...)
+	anchors := map[*node][]byte{}
 	for _, each := range n {
+		anchor, err := os.ReadFile(each.system.mount + "/anchor")
+		must(err)
+		anchors[each] = anchor
 		each.system.say("hold", 1)
 	}
 	last := c.newAppend("last-write", 100, "s1")
@@ -344,8 +349,10 @@ func damageUnanchored(c *cluster) {
 	c.powerOff(n...)
 	c.random.Shuffle(len(n), func(i, j int) { n[i], n[j] = n[j], n[i] })
 	_, value, _ := last.entry(0)
-	flip(c, n[0], value)
-	flip(c, n[1], value)
+	for _, victim := range n[:2] {
+		flip(c, victim, value)
+		must(os.WriteFile(victim.system.mount+"/anchor", anchors[victim], 0o600)) // The power cut may have kept the write that hung.
+	}
 	unveil := noWitnesses(c, n[:3]...)
 	c.clients.hushed.Store(false)
 	c.start(n[:3]...)
