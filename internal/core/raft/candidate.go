@@ -4,14 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/core/base/assert"
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/wire"
 )
-
-// An unconfirmed election skips a random number of terms. Should a rolled-back voter have forgotten a term, the new
-// history is then most unlikely to share that term's number, and the fork is seen for what it is. So an election that has
-// skipped none cannot be won unconfirmed. The chance of sharing one is that of a checksum missing damage.
-const leastTermLeap, termLeapSpread = 64, 1 << 32
 
 // elector stands for election, and votes. A trial, or pre-vote, changes nothing, so it is no role: it runs while the replica goes on
 // following a leader that it means to replace, or waits for the late vote responses of its last election.
@@ -78,24 +74,7 @@ func (e *elector) advanceTrial() {
 	if bySoundVoters == noMandate && t.awaitsSoundVoters() || t.awaitsRivals(won) {
 		return
 	}
-	term := t.term
-	// Nobody could tell a sole voter that it has forgotten a term.
-	mayHaveForgotten := e.disk.restartedAlone() && e.hard.Term > 0
-	if mayHaveForgotten || won == unconfirmed || won == hedged || bySoundVoters == unconfirmed || t.mayEndUnconfirmed() {
-		term += leastTermLeap + wire.Term(e.random.Int64N(termLeapSpread))
-	} else if e.log.history.Founding(e.config.Cluster) == 0 {
-		term += e.config.FoundingLeap
-	}
-	e.standForElection(term, false)
-}
-
-// mayEndUnconfirmed reports whether a pre-vote that promises a safe election could become an unconfirmed one, should a voter
-// fall silent. A replica that answers pre-votes and never votes could otherwise keep a restarted majority from resuming.
-func (p *poll) mayEndUnconfirmed() bool {
-	someoneRestarted := p.hasUnprovenVote()
-	// The candidate's own vote is always marked as waited, so its own stall speaks for it.
-	someoneWaited := slices.ContainsFunc(p.votes, func(v vote) bool { return v.waited && v.from != p.config.ID })
-	return someoneRestarted && (someoneWaited || p.word.isGiven() || p.needsEveryone() && !p.config.StrictRecovery)
+	e.standForElection(e.termAfter(t, won, bySoundVoters), false)
 }
 
 // soundVotes leaves out the voters that are slow or poorly connected.
@@ -168,6 +147,7 @@ func (p *poll) isRecent(moment time.Duration) bool {
 func (e *elector) standForElection(term wire.Term, transfer bool) {
 	e.board.Info(notice.ElectionStarted, "standing for term %d with the log at %v (in a handover: %t)",
 		term, e.log.Last(), transfer)
+	assert.That(e.hard.Standing != wire.Lost && e.log.Membership().IsVoter(e.config.ID), "only a voter that is not Lost stands")
 	leapt := term >= e.hard.Term+leastTermLeap
 	e.enterTerm(term, e.config.ID)
 	election := e.canvass(&wire.VoteRequest{Term: term, Transfer: transfer}, e.sendOnceSaved)
@@ -187,6 +167,7 @@ func (c *candidate) receive(from *peer, envelope *wire.Envelope) {
 }
 
 func (c *candidate) advance() {
+	assert.That(c.term == c.hard.Term && c.hard.Vote == c.config.ID, "a candidate is in the term that it stands for, and has voted for itself")
 	if c.Evidence.lacksCommittedFrames() {
 		c.becomeFollower()
 		return

@@ -3,6 +3,7 @@ package raft
 import (
 	"slices"
 
+	"tideline/internal/core/base/assert"
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/wire"
 )
@@ -27,6 +28,7 @@ func (l *leader) advanceCommit() {
 	// Nor are they counted by a new membership until its own frame is among them, since a crash could yet undo it.
 	if held > l.termStart && held >= l.log.membershipEnd && held > l.log.Commit().End {
 		l.log.commitTo(held)
+		assert.That(l.log.Commit().Term == l.hard.Term, "a leader counts copies only of its own term's frames")
 		l.reviseKeys()
 		if held > l.storage.Written() {
 			l.board.Trace(notice.CommittedAheadOfDisk)

@@ -2,11 +2,22 @@
 // ReadIndex and one-at-a-time membership changes, and it is pure: envelopes and time go in, envelopes and requests to
 // a [Storage] come out.
 //
+// # The files
+//
+// Plain Raft can be read alone, in this order: node.go, log.go and storage.go; vote.go, poll.go and candidate.go; leader.go,
+// progress.go, commit.go and follower.go; then read.go, membership.go, handover.go and snapshot.go.
+//
+// The files named recovery defend against disks and machines that come back old. Plain Raft lets them screen each envelope
+// (defences.screen), and asks them whether votes count (poll.mandate) and whether an acknowledgement does (leader.counts). They also
+// keep it from voting for, or following, a log that lacks what is known to be committed (Evidence). While no replica restarts and no
+// machine is reverted, all of that comes to nothing, and a reader may skip it. The files named relay are no part of consensus. The
+// rest choose a leader that is of use, and keep room on the disks.
+//
 // # The log
 //
 // An entry is a wire.Frame, and its index is its byte position, so a wire.LogID stands wherever the paper has a (term,
 // index) pair. A leader sends frames while its own disk writes them. Every copy, the leader's too, counts only once
-// Storage says that it is durable. The leader replicates from memory alone: a follower that has fallen out of the
+// Storage says that it is on disk (commit.go). The leader replicates from memory alone: a follower that has fallen out of the
 // cache gets a snapshot from a peer of its own choosing (snapshot.go), which brings it to the live tail. Package
 // frameref shrinks the frames on their way, which this package never sees.
 //
@@ -28,7 +39,7 @@
 //	               v                                       │
 //	empty, copied or damaged disk ──────> Lost ────────────┘
 //
-// A leader admits a replica once it holds a frame that names its incarnation (runs.go), and
+// A leader admits a replica once it holds a frame that names its incarnation (recovery_runs.go), and
 // that frame has committed without it. Whatever the replica once acknowledged lies before that frame. Any candidate it
 // once voted for lacks the frame, so the majority that holds it will refuse that candidate.
 //
@@ -36,19 +47,19 @@
 // two ways, and the winner counts the replicas that elected it until it has admitted them:
 //
 //   - By all. Every voter grants or, being Lost, abstains. An intact holder of each committed frame is among them.
-//     A Lost voter that knows that it held more than the candidate refuses instead (forgotten.go).
+//     A Lost voter that knows that it held more than the candidate refuses instead (recovery_forgotten.go).
 //     With an even number of voters the learners that have run must agree too, since a forgotten promotion could rest on one.
 //   - Unconfirmed. A majority that is not Lost grants, after each has waited a grace period for a better log to come
 //     forward. This is a bet that none of them was rolled back. It is recorded in the log. Strict recovery,
-//     the default, allows it only on the operator's word (resume.go). Meanwhile each fetches what it can
-//     of any better log (borrow.go).
-//     If Proven replicas won the election, the bet is made only when they then commit nothing (reserve.go).
+//     the default, allows it only on the operator's word (recovery_resume.go). Meanwhile each fetches what it can
+//     of any better log (recovery_borrow.go).
+//     If Proven replicas won the election, the bet is made only when they then commit nothing (recovery_reserve.go).
 //
-// No election of any kind is won by a log that lacks a frame which one of its voters knows to be committed (evidence.go).
-// Clients and relays can prove that to them (witness.go). Nor is an unconfirmed election won by a log with a gap that none
-// of its voters can fill (gaps.go).
+// No election of any kind is won by a log that lacks a frame which one of its voters knows to be committed (recovery_evidence.go).
+// Clients and relays can prove that to them (recovery_witness.go). Nor is an unconfirmed election won by a log with a gap that none
+// of its voters can fill (recovery_gaps.go).
 //
-// A machine that is reverted together with its memory does not restart. Its peers give it away (reverted.go).
+// A machine that is reverted together with its memory does not restart. Its peers give it away (recovery_reverted.go).
 //
 // journal/decisions/recovery/recovery-protocol.md has the argument in full.
 //

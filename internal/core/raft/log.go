@@ -43,9 +43,9 @@ type Log struct {
 	seats               []wire.Seat     // Its seats.
 
 	committedRuns wire.Runs
-	runs          wire.Runs // The latest, which are in force. See runs.go.
+	runs          wire.Runs // The latest, which are in force. See recovery_runs.go.
 
-	committedDisks, disks wire.Disks // Likewise. See disks.go.
+	committedDisks, disks wire.Disks // Likewise. See recovery_disks.go.
 }
 
 type cached struct {
@@ -100,7 +100,7 @@ func (l *Log) contradicts(tip wire.Tip) bool {
 	return !l.Passes(tip.LogID) || l.differsAt(tip)
 }
 
-// hasOtherFrameAt reports whether the log passes through a tip's mark, and yet has some other frame there. See reverted.go.
+// hasOtherFrameAt reports whether the log passes through a tip's mark, and yet has some other frame there. See recovery_reverted.go.
 func (l *Log) hasOtherFrameAt(tip wire.Tip) bool { return l.Passes(tip.LogID) && l.differsAt(tip) }
 
 // differsAt reports whether the log, which passes through a tip's mark, has some other frame there.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/core/base/assert"
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/wire"
 )
@@ -155,6 +156,8 @@ func (l *leader) changeFor(call uint64, next wire.Membership, why string) error 
 	if !slices.Equal(seats, l.log.seats) && !l.answerRollCall(call, seats) {
 		return errRollCall
 	}
+	assert.That(l.established(), "a leader changes the members only once it has committed in its term")
+	assert.That(max(len(seats)-len(l.log.seats), len(l.log.seats)-len(seats)) <= 1, "a change adds or removes at most one seat")
 	l.rollCalls = nil
 	l.board.Info(notice.MembershipChanged, "%s; the voters are now %v", why, next.Voters())
 	l.Propose([]wire.Command{&next}, 0)

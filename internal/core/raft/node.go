@@ -35,9 +35,9 @@ type Config struct {
 	JoinedAt wire.Position
 	// Anchored is the last frame that an earlier run is known to have acknowledged. It does not come from the data disk.
 	Anchored wire.LogID
-	// AnchorIsArchived says that the archive has a copy of that. See recall.go.
+	// AnchorIsArchived says that the archive has a copy of that. See recovery_recall.go.
 	AnchorIsArchived bool
-	// Legacy comes from the memory mark. See heir.go.
+	// Legacy comes from the memory mark. See recovery_heir.go.
 	Legacy Legacy
 	// MayBeOld says that the disk could not have noticed a backup being copied over it.
 	MayBeOld bool
@@ -45,14 +45,14 @@ type Config struct {
 	AcknowledgedUnsealed bool
 	// WasLoaded says that the machine has been loaded from a snapshot of its memory, which may have been an old one.
 	WasLoaded bool
-	// ProofKeys and Proof come from the disk too. FreshProofKey is random and secret. See witness.go.
+	// ProofKeys and Proof come from the disk too. FreshProofKey is random and secret. See recovery_witness.go.
 	ProofKeys     wire.ProofKeys
 	Proof         wire.CommitProof
 	FreshProofKey wire.ProofKey
 	KeyGeneration uint32
-	// FoundingLeap is how many terms a cluster's first election skips. It is random, and below MaxFoundingLeap. See founding.go.
+	// FoundingLeap is how many terms a cluster's first election skips. It is random, and below MaxFoundingLeap. See recovery_founding.go.
 	FoundingLeap wire.Term
-	// Sponsor, if not 0, must vote for any leader until the cluster has committed a frame. See founding.go.
+	// Sponsor, if not 0, must vote for any leader until the cluster has committed a frame. See recovery_founding.go.
 	Sponsor wire.NodeID
 
 	LoadBytes int // See health.NewMonitor.
@@ -275,24 +275,9 @@ func (n *Node) receiveInTerm(from *peer, envelope *wire.Envelope) {
 
 // Advance acts on the time and on what the disk has finished.
 func (n *Node) Advance() {
-	n.Recall.release()
-	n.runs.checkOwn()
-	n.Evidence.dropRivalOfTip()
-	if n.parting != nil {
-		if n.storage.StateSaved() {
-			n.expelled = n.parting
-		}
+	if !n.advanceDefences() {
 		return
 	}
-	if n.disk.stillLost && n.storage.StateSaved() {
-		n.disk.stillLost, n.Roster.statusDueAt = false, n.now
-	}
-	n.Evidence.confirmTestimony()
-	n.Evidence.expire()
-	n.Evidence.reportMissingHolder()
-	n.disk.reportUnheardMembers()
-	n.disk.reportForgottenFrames()
-	n.loans.borrow()
 	n.role.advance()
 	n.tree.Advance()
 	n.elector.advanceTrial()
@@ -314,6 +299,7 @@ func (n *Node) Emit() []*wire.Envelope {
 		n.Roster.sendStatuses()
 	}
 	if n.storage.StateSaved() {
+		assert.That(len(n.held) == 0 || n.held[0].Term == n.hard.Term, "no vote is sent once its term is over")
 		n.outbox = append(n.outbox, n.held...)
 		n.held = nil
 	}

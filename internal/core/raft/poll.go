@@ -14,11 +14,11 @@ type poll struct {
 	isTrial        bool
 	leapt          bool // The election has skipped terms, as an unconfirmed one must.
 	votes          []vote
-	earlierBackers []wire.Backer // As the voters tell of them. See runs.go.
+	earlierBackers []wire.Backer // As the voters tell of them. See recovery_runs.go.
 	learners       []wire.NodeID // Those that a mandate by all still waits for.
 	outsiders      wire.Runs     // Those that have granted it, and are no voters in this log. The operator's word may name them.
-	unheld         []wire.Span   // The candidate's gaps that no voter has yet been found to hold. See gaps.go.
-	isContested    bool          // A voter has another frame than the candidate, under the same mark. See reverted.go.
+	unheld         []wire.Span   // The candidate's gaps that no voter has yet been found to hold. See recovery_gaps.go.
+	isContested    bool          // A voter has another frame than the candidate, under the same mark. See recovery_reverted.go.
 	startedAt      time.Duration
 	isWon          bool          // A trial has its votes, though it may yet wait for more, for a grace period or for a rival.
 	heldAt         time.Duration // When it began to wait for sound voters, or 0.
@@ -77,42 +77,6 @@ func (e *elector) askForVotes(request *wire.VoteRequest, send func(*peer, wire.B
 	}
 }
 
-// countWaitsEndedBy counts the voters whose waits for a better log are over by a moment, and no others.
-func (p *poll) countWaitsEndedBy(moment time.Duration) {
-	for i := range p.votes {
-		p.votes[i].waited = p.votes[i].waitedAt <= moment
-	}
-}
-
-// waitedAt is from when a request for a vote would reach a voter after its wait for a better log.
-func (p *poll) waitedAt(voter wire.NodeID, voteResponse *wire.VoteResponse) time.Duration {
-	switch {
-	case voteResponse.Waited:
-		return 0
-	case !voteResponse.Trial || voteResponse.WaitLeft == 0:
-		return never
-	}
-	// The vote response has taken half a round trip, and the request will take the other half. To come too early would lose the
-	// election, so some of that is left as a margin.
-	travelTime := p.Roster.enrol(voter).link.RoundTrip() * 7 / 8
-	return p.now + time.Duration(min(voteResponse.WaitLeft, uint64(never))) - travelTime
-}
-
-// decisiveLearners lists the learners that could be the only intact holder of a committed frame. One more voter makes
-// an even number odd and leaves the majority as it was, so a promotion can commit on the learner and half of the old
-// voters, and those may all have been rolled back to before it.
-//
-// That promotion waits until every old voter holds a frame that names a run of the learner (growth.go). So if the log that an
-// intact voter accepts names none, there has been no promotion.
-func (n *Node) decisiveLearners() (ids []wire.NodeID) {
-	for _, member := range n.log.Membership().Members {
-		if member.Learner && len(n.log.seats)%2 == 0 && n.runs.named(member.ID) != 0 {
-			ids = append(ids, member.ID)
-		}
-	}
-	return ids
-}
-
 func (p *poll) count(envelope *wire.Envelope, voteResponse *wire.VoteResponse) {
 	if voteResponse.Term != p.term || voteResponse.Trial != p.isTrial {
 		return
@@ -157,55 +121,10 @@ func (p *poll) answered(id wire.NodeID) bool {
 	return slices.ContainsFunc(p.votes, func(v vote) bool { return v.from == id })
 }
 
-func (p *poll) tally(votes []vote) mandate {
-	won := tally(doubtMemories(p.doubtDisplaced(votes)), p.log.seats, len(p.learners) == 0)
-	if won != byAll && isBlank(p.log.history) || p.lacksSponsor(votes) {
-		return noMandate // See founding.go.
-	}
-	lacksFrames := len(p.unheld) > 0
-	mayReuseTerm := !p.isTrial && !p.leapt
-	if won < byAll && p.word.elects(p.doubtDisplaced(votes), p.outsiders, p.log.seats) && !lacksFrames && !mayReuseTerm && !p.isContested {
-		return resumed
-	}
-	if won == unconfirmed && (p.config.StrictRecovery || lacksFrames || mayReuseTerm || p.isContested) {
-		return noMandate
-	}
-	return won
-}
-
-// doubtMemories makes every damaged voter abstain if any voter does. That one may have held more than the candidate has, and
-// a damaged voter that agrees with the candidate may be an old machine.
-func doubtMemories(votes []vote) []vote {
-	if !slices.ContainsFunc(votes, vote.abstains) {
-		return votes
-	}
-	votes = slices.Clone(votes)
-	for i := range votes {
-		votes[i].remembers = false
-	}
-	return votes
-}
-
 // diskTime guesses how long the voters' disks take from how long this one did. The guess is bounded, since this one may
 // have been hung, and be the only slow one.
 func (p *poll) diskTime() time.Duration {
 	return min(p.askedAt-p.startedAt, p.timers.MaxSyncGuess)
-}
-
-// mandate settles for an unconfirmed one only when the replicas in touch have had time to make it a better one.
-func (p *poll) mandate() mandate {
-	awaited := p.now-p.askedAt < p.timers.VoteResponseWait+2*p.diskTime() && p.awaitsAnswer()
-	switch won := p.tally(p.votes); {
-	case awaited && (won == unconfirmed || won == resumed || won == byProven && p.needsEveryone()):
-		return noMandate
-	case won == byProven && p.needsEveryone() && p.hasUnprovenVote():
-		if wider := p.tally(asUnproven(p.votes)); wider != noMandate {
-			return max(wider, hedged)
-		}
-		return won
-	default:
-		return won
-	}
 }
 
 func (p *poll) awaitsAnswer() bool {
@@ -213,23 +132,4 @@ func (p *poll) awaitsAnswer() bool {
 		id := other.id
 		return p.Roster.inTouch(other) && (p.log.Membership().IsVoter(id) && !p.answered(id) || slices.Contains(p.learners, id))
 	})
-}
-
-// needsEveryone reports whether the stall has lasted so long that the restarted replicas should be ready to count. A
-// Proven replica may vote and then acknowledge nothing, and an Unproven one is admitted only after a commit. Under strict
-// recovery only a mandate by all, or the operator's word, can make them count.
-func (p *poll) needsEveryone() bool {
-	return p.now-p.stalledSince >= p.timers.Grace
-}
-
-func (p *poll) hasUnprovenVote() bool {
-	return slices.ContainsFunc(p.votes, func(v vote) bool { return v.granted && v.standing == wire.Unproven })
-}
-
-func asUnproven(votes []vote) []vote {
-	votes = slices.Clone(votes)
-	for i := range votes {
-		votes[i].standing = min(votes[i].standing, wire.Unproven)
-	}
-	return votes
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/core/base/assert"
 	"tideline/internal/core/wire"
 )
 
@@ -144,6 +145,7 @@ func (l *leader) answerQueries() {
 		return
 	}
 	for confirmed := l.readableRound(); len(l.queries) > 0 && l.queries[0].round <= confirmed; l.queries = l.queries[1:] {
+		assert.That(l.log.Commit().Term == l.hard.Term && confirmed <= l.round, "a read is confirmed by a round of this leader's, once it has committed")
 		q := l.queries[0]
 		answer := wire.ReadIndexResponse{Number: q.number, Commit: l.log.commitTip()}
 		if q.from == l.config.ID {

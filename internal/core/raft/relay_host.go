@@ -15,7 +15,7 @@ type treeHost struct{ *Node }
 func (n *Node) Tree() *relay.Tree { return n.tree }
 
 // receive takes an envelope to or from a relay. Only the bodies listed here pass, so none from a relay can
-// touch a term or a commit. For its one effect on votes, see witness.go.
+// touch a term or a commit. For its one effect on votes, see recovery_witness.go.
 func (h treeHost) receive(envelope *wire.Envelope) bool {
 	if slices.Contains(h.Removed(), envelope.From) {
 		return false

@@ -27,7 +27,7 @@ type peer struct {
 	id          wire.NodeID
 	incarnation wire.Incarnation // 0 until it is first heard.
 	standing    wire.Standing
-	heirOf      wire.Incarnation // See heir.go.
+	heirOf      wire.Incarnation // See recovery_heir.go.
 	disk        wire.DiskID      // 0 if it was Proven when it was first heard.
 	// replacedRun is another run, which is known to have been replaced.
 	replacedRun wire.Incarnation
@@ -54,8 +54,8 @@ type peer struct {
 	preVotedAt       time.Duration
 	preVoteAskedAt   time.Duration // When it last asked for one.
 	preVoteGrantedAt time.Duration // When it was last granted one. In an election by all, that counts at once.
-	borrowAt         time.Duration // When it may next be asked for a loan. See borrow.go.
-	// outdated says that this run has committed another history, under voters that have since changed. See outdated.go.
+	borrowAt         time.Duration // When it may next be asked for a loan. See recovery_borrow.go.
+	// outdated says that this run has committed another history, under voters that have since changed. See recovery_outdated.go.
 	outdated bool
 	// lostTerm is the latest in which it is known to have stood in vain.
 	lostTerm wire.Term
@@ -64,10 +64,10 @@ type peer struct {
 	// deliveredAt is when this replica last took frames or part of a snapshot from it. neededAt is when it was last
 	// the only holder of committed frames that this replica wants.
 	deliveredAt, neededAt time.Duration
-	isRecalled            bool            // See recall.go.
-	compared              comparison      // See rival.go.
-	acquaintances         []*acquaintance // Its runs, the last heard first. See reminder.go.
-	recollection                          // See reverted.go.
+	isRecalled            bool            // See recovery_recall.go.
+	compared              comparison      // See recovery_rival.go.
+	acquaintances         []*acquaintance // Its runs, the last heard first. See recovery_reminder.go.
+	recollection                          // See recovery_reverted.go.
 	leadingRecord                         // See turns.go.
 }
 

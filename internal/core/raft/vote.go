@@ -34,11 +34,7 @@ func (e *elector) receiveRequest(from *peer, request *wire.VoteRequest) {
 	// A vote is never granted twice, even to the same candidate: it may have forgotten that it won.
 	if request.Term == e.hard.Term && e.hard.Vote == 0 && e.accepts(request) {
 		voteResponse.Granted = true
-		voteResponse.Lacks = e.lackedOf(&request.LogSummary)
-		voteResponse.Remembers = e.disk.remembersNoMoreThan(request.Last)
-		voteResponse.Backers = e.runs.backersToTell()
-		voteResponse.Last = e.log.LastTip()
-		voteResponse.Vouched = diagnosis{e.Node}.isVouched()
+		e.qualify(voteResponse, request)
 		e.runs.noteBackers(request)
 		e.hard.Vote = from.id
 		e.storage.SaveState(e.hard)
@@ -63,11 +59,7 @@ func (e *elector) answerPreVote(candidate *peer, request *wire.VoteRequest, wait
 	voteResponse.Granted = request.Term > e.hard.Term && e.wouldSupport(candidate, request)
 	if voteResponse.Granted {
 		candidate.preVoteGrantedAt = e.now
-		voteResponse.Lacks = e.lackedOf(&request.LogSummary)
-		voteResponse.Remembers = e.disk.remembersNoMoreThan(request.Last)
-		voteResponse.Backers = e.runs.backersToTell()
-		voteResponse.Last = e.log.LastTip()
-		voteResponse.Vouched = diagnosis{e.Node}.isVouched()
+		e.qualify(voteResponse, request)
 	}
 
 	waitLeft := max(waitEnd-e.now, 0)
@@ -102,7 +94,7 @@ func (e *elector) voteUnsent() bool {
 }
 
 // accepts reports whether a candidate's log is good enough. A Lost replica has no opinion unless it knows that it held more
-// (see forgotten.go), and its standing on the envelope turns its grant into an abstention. A learner has none either: no
+// (see recovery_forgotten.go), and its standing on the envelope turns its grant into an abstention. A learner has none either: no
 // commit has rested on its copy. But both refuse a log that lacks a frame which they know to be committed.
 //
 // What is known to be committed comes before terms. After a rollback, the later of two histories may have the lower
@@ -124,18 +116,6 @@ func (e *elector) accepts(request *wire.VoteRequest) bool {
 	}
 }
 
-// mandate is the ground on which an election is won.
-type mandate uint8
-
-const (
-	noMandate mandate = iota
-	unconfirmed
-	hedged  // By the proven, with a reserve.
-	resumed // Unconfirmed, on the operator's word. See resume.go.
-	byAll
-	byProven
-)
-
 // vote is one voter's answer in one round.
 type vote struct {
 	from        wire.NodeID
@@ -150,59 +130,9 @@ type vote struct {
 	waitedAt time.Duration
 }
 
-// abstains reports whether a grant says nothing about the candidate's log.
-func (v vote) abstains() bool { return v.standing == wire.Lost && !v.remembers }
-
 func votersOf(votes []vote) (ids []wire.NodeID) {
 	for _, v := range votes {
 		ids = append(ids, v.from)
 	}
 	return ids
-}
-
-// voteOf is a seat's vote, which is the weaker of its holders'.
-func voteOf(seat wire.Seat, votes []vote) vote {
-	var held [2]vote
-	for _, v := range votes {
-		for i := range held {
-			if v.from == seat[i] {
-				held[i] = v
-			}
-		}
-	}
-	one, other := held[0], held[1]
-	return vote{
-		standing: min(one.standing, other.standing), granted: one.granted && other.granted, waited: one.waited && other.waited,
-		remembers: !one.abstains() && !other.abstains(),
-	}
-}
-
-// tally finds the strongest mandate in the votes.
-func tally(votes []vote, seats []wire.Seat, learnersAgree bool) mandate {
-	var proven, granted, lost, waited int
-	for _, seat := range seats {
-		v := voteOf(seat, votes)
-		if !v.granted {
-			continue
-		}
-		granted++
-		if v.standing == wire.Proven {
-			proven++
-		}
-		if v.abstains() {
-			lost++
-		}
-		if v.standing != wire.Lost && v.waited {
-			waited++
-		}
-	}
-	switch needed := majority(len(seats)); {
-	case proven >= needed:
-		return byProven
-	case granted == len(seats) && learnersAgree && granted-lost >= needed:
-		return byAll
-	case waited >= needed:
-		return unconfirmed
-	}
-	return noMandate
 }

@@ -49,7 +49,7 @@ type Config struct {
 	OneDevice bool
 	// Secret is random text from the driver, fresh for each run, from which the key of the proofs of commits may be made.
 	Secret string
-	// ProofKeyGeneration is raised to replace that key. See raft/witness.go.
+	// ProofKeyGeneration is raised to replace that key. See raft/recovery_witness.go.
 	ProofKeyGeneration uint32
 	// FirstUsers are those of the node's file, in the order of their names, or nil without security. A leader puts them in a log
 	// that has none, and again whenever UsersGeneration has been raised.

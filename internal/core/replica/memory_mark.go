@@ -10,7 +10,7 @@ import (
 )
 
 // MemoryMark is what a driver keeps where it outlives the process and dies with the kernel. No backup or image of a disk holds
-// it, so a disk that has all that it records is current, and was not restored. The zero one is missing. See raft/heir.go.
+// it, so a disk that has all that it records is current, and was not restored. The zero one is missing. See raft/recovery_heir.go.
 type MemoryMark struct {
 	Legacy raft.Legacy
 	// These four are the anchor's, as of this round. The anchor's own file may be rolled back together with the disk.

@@ -9,7 +9,7 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// This file makes witnesses of clients: see raft/witness.go.
+// This file makes witnesses of clients: see raft/recovery_witness.go.
 
 // proofSpacing is the least time between the proofs that one session gets, for each session that this node has. So a node
 // sends at most 5,000 a second. With few clients nearly every answer has one, and with thousands some client gets each commit.

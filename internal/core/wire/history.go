@@ -50,7 +50,7 @@ func (h History) Holds(frame Frame) bool {
 }
 
 // Founding tells apart logs that were founded under one cluster ID. It is the term of the cluster's first committed frame, which
-// is drawn at random (see raft/founding.go). It is 0 where that is not known yet.
+// is drawn at random (see raft/recovery_founding.go). It is 0 where that is not known yet.
 type Founding Term
 
 // Contradicts reports whether two foundings are both known, and differ.

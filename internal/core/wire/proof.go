@@ -11,7 +11,7 @@ import (
 
 // CommitProof is a replica's statement that the log is committed up to a mark, in a form that only replicas can make or
 // check. Clients and relays keep the latest that they were given, and show it to replicas, which makes them witnesses. See
-// raft/witness.go.
+// raft/recovery_witness.go.
 //
 //	0      8     16     17       33
 //	+------+-----+------+--------+---------------------------+------+-----+

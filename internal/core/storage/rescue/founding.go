@@ -9,7 +9,7 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// One cluster ID can name two logs, if it was founded twice (see raft/founding.go). Their running nodes ignore each other. A rescue
+// One cluster ID can name two logs, if it was founded twice (see raft/recovery_founding.go). Their running nodes ignore each other. A rescue
 // must keep them apart too, or the longer would take the place of the one that the operator meant.
 
 // ErrOtherFounding refuses to mix two logs that were founded apart.

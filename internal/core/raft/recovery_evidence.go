@@ -9,7 +9,7 @@ import (
 )
 
 // Peer statuses, requests for votes and a leader's messages say how far their sender knows the log to be committed. So do the proofs
-// that clients and relays show (see witness.go). That is evidence, and it stays true whatever becomes of the sender. A replica
+// that clients and relays show (see recovery_witness.go). That is evidence, and it stays true whatever becomes of the sender. A replica
 // keeps the furthest evidence that it has heard, passes it on in its own peer statuses, and saves it with its sightings.
 //
 // In plain Raft this would add nothing, because a candidate that lacks a committed frame cannot get a majority. After a
@@ -24,7 +24,7 @@ type Evidence struct {
 	*Node
 	furthest  wire.LogSummary
 	testimony wire.CommitProof // The witness's proof on which that rests, if it does on one.
-	tip       wire.Tip         // The furthest committed frame whose digest a peer has told. See rival.go.
+	tip       wire.Tip         // The furthest committed frame whose digest a peer has told. See recovery_rival.go.
 	// wanted is the latest result of wantedCommit, and wantedSince when it last changed.
 	wanted      wire.LogID
 	wantedSince time.Duration

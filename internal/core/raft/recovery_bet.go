@@ -51,7 +51,7 @@ func (b *bet) needsOperatorsWord() bool {
 // of its own.
 //
 // The wait is bounded, because such a replica may be one of the two that promise 5 allows to be useless. What is known
-// to be committed is protected without any bound (see evidence.go).
+// to be committed is protected without any bound (see recovery_evidence.go).
 func (b *bet) betterLogWaitEnd(candidate wire.NodeID, log *wire.LogSummary) time.Duration {
 	b.comparedAt = b.firstInStall(b.comparedAt)
 	sharedEnd := max(b.comparedAt, b.quorateSince+b.timers.Grace) + b.timers.BetterLogWait

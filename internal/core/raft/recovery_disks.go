@@ -14,7 +14,7 @@ import (
 // The disk before is retired, and no leader admits it again. Two machines could otherwise displace each other without end.
 // An operator who wants the old machine back deletes its anchor, which makes it a new disk.
 //
-// A machine that is cloned together with its anchor has the same DiskID. Only the names of runs tell those two apart (runs.go).
+// A machine that is cloned together with its anchor has the same DiskID. Only the names of runs tell those two apart (recovery_runs.go).
 
 func (c claim) isRetiredIn(log *Log) bool { return log.disks.Retires(c.Node, c.disk) }
 

@@ -11,7 +11,7 @@ import (
 // After a rollback, a client or a relay may be the only one within reach that knows of the lost frames. But neither can be
 // believed: a claim of frames that never existed would stop every election. So replicas hand out a wire.CommitProof with
 // whatever they tell of a commit. Its holder is a witness, and shows it to every replica that it calls on. A proof that
-// verifies is evidence like any other (see evidence.go), and one that does not is ignored.
+// verifies is evidence like any other (see recovery_evidence.go), and one that does not is ignored.
 //
 // The first leader makes the key. Replicas pass it on in their peer statuses and save it in their anchors. It is never in the
 // data directory, because relays and backups have that. journal/decisions/recovery/witnesses.md has the reasons.

@@ -20,7 +20,7 @@ type defences struct {
 	Proofs   Proofs
 
 	// How a cluster resumes when too few replicas are Proven.
-	heirOf wire.Incarnation // 0 unless the run is Unproven. See heir.go.
+	heirOf wire.Incarnation // 0 unless the run is Unproven. See recovery_heir.go.
 	word   operatorsWord
 	bet    bet
 	loans  loans
@@ -58,5 +58,28 @@ func (d *defences) screen(from *peer, envelope *wire.Envelope) bool {
 	}
 	d.founding.checkInTime(envelope)
 	d.Evidence.Take(envelope)
+	return true
+}
+
+// advanceDefences acts on the time and on what the disk has finished, and reports whether Raft may do so too.
+func (n *Node) advanceDefences() bool {
+	n.Recall.release()
+	n.runs.checkOwn()
+	n.Evidence.dropRivalOfTip()
+	if n.parting != nil {
+		if n.storage.StateSaved() {
+			n.expelled = n.parting
+		}
+		return false
+	}
+	if n.disk.stillLost && n.storage.StateSaved() {
+		n.disk.stillLost, n.Roster.statusDueAt = false, n.now
+	}
+	n.Evidence.confirmTestimony()
+	n.Evidence.expire()
+	n.Evidence.reportMissingHolder()
+	n.disk.reportUnheardMembers()
+	n.disk.reportForgottenFrames()
+	n.loans.borrow()
 	return true
 }

@@ -3,6 +3,7 @@ package raft
 import (
 	"slices"
 
+	"tideline/internal/core/base/assert"
 	"tideline/internal/core/wire"
 )
 
@@ -34,6 +35,7 @@ func (l *Legacy) Fields(c *wire.Codec) {
 // Legacy must be recorded before the envelopes of the same round leave. It is zero from the moment that the disk is found to be
 // Lost, since saving that verdict may take any time.
 func (n *Node) Legacy() Legacy {
+	assert.That(n.heirOf == 0 || n.hard.Standing == wire.Unproven, "an heir counts in the earlier run's name only until it has a standing of its own")
 	name := n.heirOf
 	if n.hard.Standing == wire.Proven && !n.disk.stillLost {
 		name = n.config.Incarnation

@@ -5,14 +5,14 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// A replica that has another frame than its leader under one mark must stop (see reverted.go). What that means depends on where the
+// A replica that has another frame than its leader under one mark must stop (see recovery_reverted.go). What that means depends on where the
 // logs part. If it has committed that frame, the cluster has lost it. If not, it is most likely the reverted leader itself, and nobody
 // was ever told of the frame. The first difference that is found may lie in the uncommitted tail in either case. So the leader has it
 // compare its last committed frame too, before it tells it to stop.
 //
 // Only a leader that has committed in its own term may do that. Until there is one, a rival would pass for the committed frame in an
 // election, and its holders may be needed for that first commit. So a replica drops an uncommitted frame as soon as it learns that
-// another is committed there. It then lacks that one by its marks too, and the rules of evidence.go apply.
+// another is committed there. It then lacks that one by its marks too, and the rules of recovery_evidence.go apply.
 //
 // A witness's word makes nobody drop a frame, or a thief of the key could destroy entries. The rival's holders only count as lacking
 // the committed frame, until a replica that has that one confirms it.

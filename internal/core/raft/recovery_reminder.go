@@ -8,7 +8,7 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// The one echo of reverted.go shows only a forgotten peer status, and only until a later peer status replaces it. Reminders cover the rest.
+// The one echo of recovery_reverted.go shows only a forgotten peer status, and only until a later peer status replaces it. Reminders cover the rest.
 //
 // An envelope is stamped with the time at which it was made, and a digest of its contents. Its receiver keeps the stamp, and
 // echoes all that it keeps in every envelope to that run. It drops a stamp only for a later one whose sender is known to have

@@ -4,7 +4,7 @@ import "tideline/internal/core/wire"
 
 // Machines that were rolled back whole can elect a leader under an old membership, while the present majority is still at
 // work. When the two histories meet, terms must not decide between them: the old disks' election has leapt. The history
-// with the later voters goes on, and the other stops. Between equal ones the rule of evidence.go holds.
+// with the later voters goes on, and the other stops. Between equal ones the rule of recovery_evidence.go holds.
 
 // settleFork reports whether to ignore an envelope because it comes from another history, with other voters.
 func (e *Evidence) settleFork(from *peer, envelope *wire.Envelope) bool {

@@ -11,12 +11,12 @@ import (
 // A virtual machine can be reverted together with its memory. Its replica does not restart, so it stays Proven although it has
 // forgotten votes and acknowledgements. If it led, it goes on to seal other frames under marks that it has used before.
 //
-// Only a peer can know, or the archive (recall.go).
+// Only a peer can know, or the archive (recovery_recall.go).
 // So every envelope echoes the time of the last peer status that its sender had from the receiver. A replica that
 // does not remember sending that peer status has been reverted. It checks that first, so it acts on no word of a peer that knows better.
 // Times are in nanoseconds, so it is caught whether its clock went back with it, has since caught up, or leapt ahead.
 // A peer that has restarted has nothing to echo, but it has saved its sightings, and those are checked too.
-// Other envelopes are echoed too (reminder.go). And since a replica may restart before anyone can tell it, frames are compared by digests.
+// Other envelopes are echoed too (recovery_reminder.go). And since a replica may restart before anyone can tell it, frames are compared by digests.
 
 // rememberedPeerStatuses covers several minutes. An echo from before them is taken on trust.
 const rememberedPeerStatuses = 4096
@@ -25,7 +25,7 @@ const rememberedPeerStatuses = 4096
 type memory struct {
 	*Node
 	statusTimes sendingTimes
-	stampTimes  sendingTimes // See reminder.go.
+	stampTimes  sendingTimes // See recovery_reminder.go.
 	stamps      madeStamps
 	lastLed     wire.Term  // The latest term that this run has led.
 	furthestAck wire.LogID // The term and position of its furthest acknowledgement.
@@ -217,7 +217,7 @@ func (l *leader) differsFrom(end wire.Position, digest wire.Digest128) (mark wir
 	return mark, l.log.differsAt(wire.Tip{LogID: mark, Digest: digest})
 }
 
-// settleReusedMark stops this leader if it sealed both frames. If an earlier one did, it stops the follower (see rival.go).
+// settleReusedMark stops this leader if it sealed both frames. If an earlier one did, it stops the follower (see recovery_rival.go).
 func (l *leader) settleReusedMark(p *progress, reused wire.LogID, answer wire.Body) {
 	switch reject, isReject := answer.(*wire.Reject); {
 	case reused.Term == l.hard.Term:

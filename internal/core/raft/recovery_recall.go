@@ -7,7 +7,7 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// A peer that has been out of touch cannot tell this replica that it was reverted meanwhile (see reverted.go). But the archive's copy
+// A peer that has been out of touch cannot tell this replica that it was reverted meanwhile (see recovery_reverted.go). But the archive's copy
 // of the anchor can. So when such a peer comes back, a Proven replica reads that copy, and until then holds back whatever could make
 // a majority of the two: requests for votes, votes, and answers to heartbeats.
 //

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/core/base/assert"
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/wire"
 )
@@ -62,8 +63,8 @@ func (n *Node) Acknowledged() wire.LogID { return n.disk.acknowledged }
 // that it elected counts it at once.
 func (n *Node) Counted() wire.LogID { return n.disk.counted }
 
-// noteAcknowledged must be called only while the hard state is durable.
 func (d *ownDisk) noteAcknowledged(match, written wire.Position) {
+	assert.That(d.storage.StateSaved(), "nothing is acknowledged ahead of the term and the standing that it rests on")
 	if last := (wire.LogID{Term: d.hard.Term, End: written}); written != 0 && last != d.lastAcknowledged && d.log.Passes(last) {
 		d.lastAcknowledged = last
 	}
@@ -112,6 +113,7 @@ func (d *ownDisk) admit() {
 }
 
 func (d *ownDisk) setStanding(standing wire.Standing) {
+	assert.That(standing != wire.Unproven, "only a restart makes a disk Unproven")
 	d.heirOf = 0
 	d.hard.Standing = standing
 	d.hard.Held = wire.LogID{}
@@ -129,7 +131,7 @@ func (d *ownDisk) remembersNoMoreThan(last wire.LogID) bool {
 }
 
 // mayVote holds back an Unproven replica until the peers it can reach have had their chance to accuse it. A sole
-// voter cannot tell who they are: its disk may have been rolled back to before the others joined (see alone.go).
+// voter cannot tell who they are: its disk may have been rolled back to before the others joined (see recovery_alone.go).
 func (n *Node) mayVote() bool {
 	if len(n.disk.unheardMembers()) > 0 {
 		return false

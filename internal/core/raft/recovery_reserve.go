@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/core/base/assert"
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/wire"
 )
@@ -36,6 +37,7 @@ func (l *leader) callOnReserve() {
 
 // bet counts the voters for the rest of the term, and returns the record of that.
 func (l *leader) bet(votes []vote) *wire.Unconfirmed {
+	assert.That(!slices.ContainsFunc(votes, func(v vote) bool { return v.standing == wire.Lost }), "no bet rests on a Lost disk")
 	l.vouched = votes
 	l.board.Warn(notice.ElectionUnconfirmed, "leading term %d unconfirmed: %v resumed without the other voters, "+
 		"and could not prove that none of their disks was rolled back", l.hard.Term, votersOf(votes))
