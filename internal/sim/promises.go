@@ -37,6 +37,10 @@ type candidacy struct {
 
 // replaced frees a replica from its promises when a fault has taken its directory.
 func (w *world) replaced(n *node, how plan.Verb) {
+	wrote := w.ledger.MarkAt(n.wrote.Term, n.wrote.End)
+	if wrote.Term != n.wrote.Term {
+		wrote = wire.LogID{} // No commit rests on a frame of an earlier term.
+	}
 	n.promises = promises{scarred: n.scarred, forgetful: how == plan.Wipe || how == plan.CopyBack}
 	if how == plan.Wipe {
 		n.overwritten = nil // Or a blank block of the new disk could pass for one that damage had blanked.
@@ -44,7 +48,7 @@ func (w *world) replaced(n *node, how plan.Verb) {
 	if how == plan.RollBackDisk {
 		n.forgetful = n.isBehind(n.Anchor())
 	} else if how == plan.RollBackVolumes {
-		n.forgetful = n.isBehind(store.Anchor{Reached: n.MemoryMark().Reached, Held: n.MemoryMark().Held})
+		n.forgetful = n.isBehind(store.Anchor{Reached: n.MemoryMark().Reached, Held: n.MemoryMark().Held}.Holding(wrote))
 		n.onlyMarkTells = n.forgetful && !n.isBehind(n.SyncedAnchor())
 	}
 	if (how == plan.RollBack || how == plan.RollBackDisk) && !n.scarred {

@@ -22,9 +22,9 @@ type work struct{ statements, allocations, syncs float64 }
 
 // budgets are a little above what was last counted. Raise one only for something that is worth what it costs every append.
 var budgets = map[string]work{
-	"crowd": {statements: 9_900, allocations: 23.3, syncs: 0.2},
-	"small": {statements: 3_800, allocations: 3.3, syncs: 0.052},
-	"lone":  {statements: 87_500, allocations: 283, syncs: 16}, // A write and a seal for each replica.
+	"crowd": {statements: 9_300, allocations: 18.5, syncs: 0.31},
+	"small": {statements: 3_500, allocations: 2.9, syncs: 0.076},
+	"lone":  {statements: 96_000, allocations: 232, syncs: 11.5}, // Each replica writes its log and its anchor.
 }
 
 func TestAnAppendTakesNoMoreWorkThanItDid(t *testing.T) {

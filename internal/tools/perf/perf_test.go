@@ -66,10 +66,12 @@ func within[T ~float64](t *testing.T, what string, got, least, most T) {
 	}
 }
 
+// oneMoreSync is what a rack's commits lose, in milliseconds, when not every voter keeps up.
+const oneMoreSync = 2.5
+
 const loneClient = "seconds = 2\nwarmup_seconds = 1\n[[producers]]\ncount = 1\n"
 
-// An append needs a round trip between voters and three syncs: of its frame, of the floor above it, and of
-// the generation file's name.
+// An append needs a round trip between voters and one sync. Where some voters are far away, two syncs on the nearer ones are quicker.
 func TestALoneClientWaitsForTheNetworkAndTheDisk(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
@@ -77,8 +79,8 @@ func TestALoneClientWaitsForTheNetworkAndTheDisk(t *testing.T) {
 		settings    []string
 		least, most score.Milliseconds
 	}{
-		{"rack", nil, 6.2, 7},
-		{"rack", []string{"disk.sync_ms=20"}, 60.2, 61},
+		{"rack", nil, 2.2, 3},
+		{"rack", []string{"disk.sync_ms=20"}, 20.2, 21},
 		{"rack", []string{"network.round_trip_ms=10"}, 22, 44},
 		{"zones", nil, 2.7, 9},
 		{"regions", nil, 71, 284},
@@ -129,7 +131,7 @@ func TestSlowMachinesAreSlow(t *testing.T) {
 	} {
 		t.Run(fault, func(t *testing.T) {
 			result := passes(t, options(t, parse(t, steady+fault), 0, "rack"))
-			within(t, "the p99 before the fault", result.UsualP99, 6, 15)
+			within(t, "the p99 before the fault", result.UsualP99, 2, 4)
 			within(t, "the p99 during it", result.Faults[0].SlowAppendP99, least, score.Infinite)
 		})
 	}

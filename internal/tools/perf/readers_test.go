@@ -19,7 +19,7 @@ func TestReadersLeaveASlowNodeWithinASecond(t *testing.T) {
 	} {
 		t.Run(fault, func(t *testing.T) {
 			result := passes(t, options(t, parse(t, steady+fault), 0, "rack"))
-			within(t, "the deliveries' p99", result.Faults[0].SlowDeliveryP99, 0, healthy.Deliveries.P99*1.5)
+			within(t, "the deliveries' p99", result.Faults[0].SlowDeliveryP99, 0, healthy.Deliveries.P99*1.5+oneMoreSync)
 		})
 	}
 }

@@ -4,6 +4,7 @@ package perf_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"tideline/internal/tools/bench/report"
@@ -19,8 +20,8 @@ func TestHarrowgateOnOneRack(t *testing.T) {
 	w.SetSeconds(0.5)
 	result := passes(t, options(t, w, 0, "rack"))
 	within(t, "the rate", result.EntriesPerSecond, 148e3, 152e3)
-	within(t, "the append p99", result.AppendP99, 6, 13)
-	within(t, "the delivery p99", result.DeliveryP99, 6, 23)
+	within(t, "the append p99", result.AppendP99, 2, 4.5)
+	within(t, "the delivery p99", result.DeliveryP99, 2, 14)
 }
 
 // smallHarrowgate has a fifteenth of the rate at which slow machines are judged, so 20 Mbit/s stand for 300.
@@ -40,7 +41,7 @@ var waysToBeSlow = []string{
 	"do = 'slow_disk', fsync_ms = 200",
 }
 
-func TestASlowFollowerSlowsNoProducer(t *testing.T) {
+func TestASlowFollowerCostsAProducerOneSync(t *testing.T) {
 	t.Parallel()
 	for _, way := range waysToBeSlow {
 		for _, alwaysProxy := range []bool{true, false} {
@@ -50,7 +51,11 @@ func TestASlowFollowerSlowsNoProducer(t *testing.T) {
 				run := options(t, parse(t, smallHarrowgate+fault), 0, "rack")
 				run.AlwaysProxy = alwaysProxy
 				result := passes(t, run)
-				within(t, "the append p99 from a second into the fault", result.Faults[0].SlowAppendP99, 2, 1.5*result.UsualP99)
+				most := result.UsualP99 + oneMoreSync
+				if alwaysProxy && strings.Contains(way, "loss") {
+					most = 14 // Some writers stay with that proxy, and wait for its lost packets.
+				}
+				within(t, "the append p99 from a second into the fault", result.Faults[0].SlowAppendP99, 2, most)
 			})
 		}
 	}
