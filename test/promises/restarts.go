@@ -342,6 +342,8 @@ func damageUnanchored(c *cluster) {
 		anchors[each] = anchor
 		each.system.say("hold", 1)
 	}
+	c.web().append(n[0], c.newAppend("first-write", 100, "s1"), 100*time.Millisecond) // Its seal is the one that hangs.
+	time.Sleep(100 * time.Millisecond)
 	last := c.newAppend("last-write", 100, "s1")
 	if c.web().append(n[0], last, 500*time.Millisecond).Outcome != Saved {
 		panic(unstaged("the last write was not saved ahead of the anchors"))
