@@ -1,6 +1,7 @@
 # A resume beside a damaged last write
 
 2027-01-08. Found by `test/promises/run unsealed-resume`. It was first stated as a limit, and [fixed](#the-two-cures-timed) on 2027-01-09.
+The second write is now [the anchor's alone](../../decisions/writes/one-sync-commits.md), and is not awaited once every voter has made the first.
 
 **The problem.** A, B and C acknowledge an entry, and the power fails before C seals it. C's copy is then damaged, and A and B stay away. The cluster waits, and loses nothing. But if the operator
 resumes with C, D and E, truly saying that no machine was restored, the entry is lost.

@@ -1,0 +1,95 @@
+# An append waits for one sync
+
+**Current.** A frame commits once every voter has written it, or once a majority has written it and then raised its anchor over it, whichever comes first. Seals follow in the background.
+RESULT
+
+2027-01-10. It replaces the rule of [N62](../../bugs/consensus/N62-a-resume-beside-a-damaged-write.md), and keeps that file's proof.
+
+## The problem
+
+Since N62 a replica acknowledged only what was sealed: the frame, then the manifest, then the rename beside the anchor. That is three syncs in a row. Seals also take turns, so a frame first
+waited for the one under way. With 2 ms syncs a follower had a frame written after 2.6 ms and sealed after 10.1, and [three quarters of an append's wait](../../measurements/where-the-time-goes.md) was there.
+
+N62 proved that a majority's copies need a second write, begun after the first has landed. It did not prove that this must be a seal, nor that it is needed when more than a majority has the frame.
+
+## The options
+
+Prototypes with no recovery were timed first, at Harrowgate's load with 2 ms syncs. Each rule was also run through every state of one last frame on five replicas, after a power cut and up to two bad disks. Waits are p50 / p99 in ms.
+
+| a frame commits once it is | model of a rack | real processes | verdict |
+| --- | --- | --- | --- |
+| sealed on three | 10.2 / 12.4 | 16.1 / 24 | The rule before. |
+| written on three | 3.3 / 3.8 | 8.1 / 19 | Loses an entry in 270 states. That is N62. |
+| written on four, or anchored on three | | | Loses in 120: two bad holders and the fifth are a majority. |
+| written and sealed at once, on three | | 9.1 / 21 | Loses none. But a seal can land without its frame, and then `resume` is stuck in 1,120 states with every disk intact. |
+| anchored on three, with the anchor's writes taking turns | | 28 / 42, beside 17 / 32 | Slower than sealing. |
+| anchored on three, with those writes overlapping | 5.4 / 5.9 | 10.6 / 18 | Step 1. |
+| **that, or written on all five** | 3.4 / 3.9 | 9.3 / 17 | Step 2. |
+
+N62 had rejected a rule like the last, for its two timers, its change of mode, and its silent loss on a sole voter. This one has no timer and no mode: every replica always does both writes, and the leader takes
+the greater of two positions. It needs three voters.
+
+## Why it is safe
+
+Let f be the number of disks that may be bad, so that a majority is more than f.
+
+**Anchored on a majority.** The anchor is raised only over frames that have landed, so it is never ahead of an intact disk. A disk that starts behind it was damaged or rolled back, and is Lost. So each
+member of that majority has the frame, or knows that it may have had it. That is all that the seal gave to elections. Recovery already made this check, and is unchanged.
+
+**Written on all.** Up to f disks may now lose the frame and not know. The others are a majority, and intact. Compare a history in which those others had anchored the frame and a power cut tore it on the f.
+The disks hold the same frames in both, and each intact one raises its anchor as it starts. So every election goes as it would after a commit of the first kind. Disks that go bad later count against the same f,
+since a bad disk heals only by being admitted, with a later frame.
+
+| what else could break it | why it does not |
+| --- | --- |
+| A new leader's first frame, or a change of members | Neither commits by written copies, nor does any frame behind one that is uncommitted. Once such a frame is anchored on a majority, so is all before it. The arguments about growth, learners and shared seats thus rest on what they did. |
+| A voter that has restarted | It must count, as for a majority. Otherwise no frame commits by written copies. |
+| The leader's own disk | It is one of the voters. |
+| A cut | It is sealed before any later frame is written. A late write to the anchor can only name a frame that the disk once held, which `CutFrom` excuses. Where `CutFrom` or a damaged disk's `Held` would hide the loss of a new frame, that frame waits for its seal. |
+| Frames of an earlier term, a Lost disk, a missing anchor | The anchor says nothing of those, so they wait for a seal, and are not reported as written. |
+| A process that is killed | Its memory mark has all that it reported as written. So only a reboot can hide a loss. |
+| A leader that was reverted with its memory | An acknowledgement has the digest of its last written frame too, and a reply to a heartbeat counts written frames among those that may have committed. |
+| Relays, proxies and learners | They learn of a commit as before, and no commit rests on them. |
+| An anchor that hangs | A frame is reported as written only once a write to the anchor is begun for it, and eight may be in flight. So what no anchor covers stays small, with no timer. |
+| One bad block in the anchor | The floor no longer backs it up, so each record is written twice. |
+| Two syncs of the anchor at once | Linux reports a failed write once to each open file, so one sync could take the other's error. Each slot has a descriptor of its own. |
+
+## What narrows
+
+None of these touches the promises or the table of restarts.
+
+- **A backup of the data and the anchor, copied over both after a reboot.** The rename gave that away if the backup lacked any acknowledged frame. Now it does if any seal followed the backup. Seals begin at once on a quiet
+  log, and 50 ms apart on a busy one, and a replica stops acknowledging if one takes a second. This cannot be closed while an acknowledgement waits for no change of a name: the files are then those of a power cut at the time
+  of the backup. Nor need it be. To put back both is to restore the machine, which a snapshot of both volumes has always done unnoticed. By default that loses nothing, and it makes the word of `resume` false, as its help now says.
+  The anchor alone still gives away every copied or rolled-back data disk.
+- **More than f disks that lose a last write,** within one sync of a power cut, cannot know. If every voter returns, one intact copy still wins. If only they return, the cluster waits, and a `resume` loses the entry. It used to stop as a lost majority.
+- **A disk whose anchor is gone and whose last write is damaged** looks intact to `vouch`. That command already names its risk, and now names this cause. A forced restart from such a disk reports no damage either, since it reads no anchor.
+- **A disk that is damaged above its floor** abstains, where beneath it, it still knows how far its log went. That matters only if a majority is damaged within 50 ms of entries.
+
+## What it gains
+
+TIMINGS
+
+## What it costs
+
+Counted in the model, for one append over five replicas. The model had left out the anchor, whose sync ran beside the rename's, so the first column lacks one sync for each seal.
+
+| | budget before | now |
+| --- | --- | --- |
+| a lone append: syncs | 16 | 10.9 |
+| a lone append: statements | 86,000 | 92,100, since each follower acknowledges twice |
+| in a crowd: syncs | 0.2 | 0.29 |
+
+At Harrowgate's load the anchor's device takes about 1,400 writes of 8 KiB a second in the model, where it took one for each seal. A slower device gets fewer, each of which covers more.
+
+The health checks still take a disk's time to be a flush and a seal, since votes wait for seals. So their limits are as they were.
+
+## How it was tested
+
+GATE
+
+## Wrong guesses
+
+- I expected a killed process to need the memory mark to notice damage to a frame that was only written. The anchor's write is in the kernel's cache by then, so the planted bug survived. The mark matters only when both volumes go back under a running kernel.
+- The first two stagings of `unanchored-resume` never hid the damage. On a quiet log a seal begins at once, and its manifest lands long before a test can cut the power. The round now hangs an earlier seal first.
+- The simulator does not catch a late write to the anchor that undoes a cut, in 300 seeds or in a scenario aimed at it. It must land between the cut's seal and the next flush, and cover every frame. `TestALateWriteToTheAnchorUndoesNoCut` has that case.
