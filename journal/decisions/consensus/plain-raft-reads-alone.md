@@ -1,6 +1,6 @@
 # Plain Raft reads alone
 
-**Current.** The defences against old disks and machines are the files of `raft` that are named `recovery`. Its package comment gives an order for the rest. Its assertions went from 13 to 27.
+**Current.** The defences against old disks and machines are the files of `raft` that are named `recovery`. Its package comment gives an order for the rest. Its assertions went from 13 to 30.
 
 2027-01-10. A review found some 2,800 lines of defences lying among those of the paper, with nothing to say which could be skipped.
 
