@@ -44,6 +44,8 @@ type block struct {
 	offset int64
 }
 
+func (b block) isFloorRecord() bool { return b.name == "manifest" && b.offset >= 4*wire.BlockBytes }
+
 type damage struct {
 	block
 	content    blob.Blob
@@ -194,11 +196,11 @@ func (in *injector) damageBlock(n *node, a action) bool {
 func (n *node) wouldHideManifest(victim block, unreadable bool) bool {
 	harmed := map[block]bool{victim: true}
 	for _, d := range n.damage {
-		if d.name == victim.name {
+		if d.name == victim.name && !d.isFloorRecord() {
 			harmed[d.block], unreadable = true, unreadable || d.unreadable
 		}
 	}
-	return victim.name == "manifest" && unreadable && len(harmed) >= len(n.Disk.Written(victim.name))
+	return victim.name == "manifest" && !victim.isFloorRecord() && unreadable && len(harmed) >= len(n.blocksOf("manifest"))
 }
 
 func (in *injector) spoil(n *node, victim block, length time.Duration) {
@@ -244,16 +246,19 @@ func (in *injector) damageOldFrame(n *node, a action) bool {
 
 func blockAt(at wire.Position) block { return block{store.SegmentName(at.Segment()), at.Within()} }
 
-// blocksOf lists the written blocks of a part of the directory: log, tail, manifest or checkpoint.
+// blocksOf lists the written blocks of a part of the directory: log, tail, manifest, floor or checkpoint.
 func (n *node) blocksOf(part string) (blocks []block) {
 	const tailBlocks = 3
 	for _, name := range n.Disk.Names() {
 		segment, isSegment := ledger.SegmentOf(name)
-		wanted := isSegment && (part == "log" || part == "tail") || strings.HasPrefix(name, part)
+		wanted := isSegment && (part == "log" || part == "tail") || strings.HasPrefix(name, part) || part == "floor" && name == "manifest"
 		if !wanted || n.contentOf(block{name: name}) == nil { // Damage is followed by name, so that must be durable.
 			continue
 		}
 		for _, offset := range n.Disk.Written(name) {
+			if (block{name, offset}).isFloorRecord() != (part == "floor") {
+				continue
+			}
 			if part != "tail" || segment.Start()+wire.Position(offset) < n.batchEnd { // A reused file has leftovers.
 				blocks = append(blocks, block{name, offset})
 			}

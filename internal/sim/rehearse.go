@@ -39,7 +39,7 @@ func (re *rehearsals) sometimes(n *node, job string, operation disk.Operation) {
 		}
 	}
 	oneIn := rareOneIn
-	if _, isSegment := ledger.SegmentOf(operation.Name); isSegment && job == store.JobFlush.String() {
+	if _, isSegment := ledger.SegmentOf(operation.Name); isSegment && job == store.JobFlush.String() || job == store.JobAnchor.String() {
 		oneIn = appendOneIn
 	} else if n.afterFrames && job == store.JobSeal.String() {
 		oneIn = floorOneIn
@@ -50,7 +50,7 @@ func (re *rehearsals) sometimes(n *node, job string, operation disk.Operation) {
 		re.rehearse(n)
 	} else if re.random.OneIn(2 * oneIn) {
 		synced := operation.Verb == disk.Sync && !n.WriteFailed()
-		re.damage(n, synced && job != "open" && operation.Name == "manifest")
+		re.damage(n, synced && job == store.JobSeal.String() && operation.Name == "manifest")
 	} else if operation.Verb == disk.Write && re.random.OneIn(2*oneIn) {
 		re.restart(n)
 	}
@@ -92,7 +92,11 @@ func (re *rehearsals) damage(n *node, manifestJustSynced bool) {
 		return
 	}
 	copied.FlipBit(victim.name, victim.offset+int64(chance.Scale(re.random, 1, wire.BlockBytes-1)), re.random.Below(8))
-	found, err := re.recoverFrom(copied, n)
+	anchor := n.Anchor()
+	if victim.name != "manifest" && !n.forgetful {
+		anchor = store.Anchor{ID: anchor.ID} // It may be old as well, so the directory alone must show damage to the log.
+	}
+	found, err := re.recoverBeside(anchor, copied, n)
 	if err == nil && found.Manifest.Hard.Standing != wire.Lost {
 		err = n.keptBy(&found.Manifest, n.acked)
 	}
@@ -143,11 +147,14 @@ func (re *rehearsals) judgeSecondCopy(n *node, recovered uint64, undamaged *disk
 
 // recoverFrom returns a state and frames that last only until the next call.
 func (re *rehearsals) recoverFrom(copied *disk.Disk, n *node) (*store.Recovered, error) {
+	return re.recoverBeside(n.Anchor(), copied, n)
+}
+
+func (re *rehearsals) recoverBeside(anchor store.Anchor, copied *disk.Disk, n *node) (*store.Recovered, error) {
 	re.scratch.Reset()
 	copied.Scratch = func() *disk.Scratch { return &re.scratch }
 	found, err := store.Recover(copied, store.Owner{Cluster: cluster, Node: n.ID()}, 1, new(notice.Board))
 	if err == nil && !n.Place.Node().IsRelay() {
-		anchor := n.Anchor()
 		anchor.Voted = 0 // It would hide a disk that has failed to keep a vote.
 		found.CheckAnchor(anchor, 1, new(notice.Board))
 		found.Manifest.Hard.Standing = found.Standing()

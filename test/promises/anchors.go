@@ -143,7 +143,7 @@ func secrets(c *cluster) {
 func keyStaysInTheAnchors(c *cluster) {
 	anchor, err := os.ReadFile(c.replicas()[0].disk.mount + "/anchor")
 	must(err)
-	_, rest := parseAnchor(anchor)
+	_, rest := parseAnchor(anchor[2*4096:]) // That block is the one that is always written.
 	if len(rest) < 17 || rest[0] != 16 || bytes.Equal(rest[1:17], make([]byte, 16)) {
 		panic(unstaged("the anchor has no key"))
 	}

@@ -64,7 +64,7 @@ func TestDisksThatAcknowledgedUnsealedFramesDoNotResumeByThemselves(t *testing.T
 func TestAResumeBesideADamagedLastWriteLosesNothing(t *testing.T) {
 	t.Parallel()
 	t.Run("its seal shows it", func(t *testing.T) { resumeBesideADamagedLastWrite(t, nil) })
-	t.Run("its anchor shows it", func(t *testing.T) { resumeBesideADamagedLastWrite(t, map[wire.NodeID]store.Anchor{}) })
+	t.Run("its floor record shows it, though its anchor is old", func(t *testing.T) { resumeBesideADamagedLastWrite(t, map[wire.NodeID]store.Anchor{}) })
 }
 
 // settledFive has five admitted replicas, and gives the leader and the others.
@@ -117,15 +117,15 @@ func resumeBesideADamagedLastWrite(t *testing.T, anchors map[wire.NodeID]store.A
 	c, leader, others := settledFive(t, anchors)
 	c.stop(others[2])
 	c.stop(others[3])
+	oldAnchor := anchors[others[1]]
 	c.write("just before the last")
 	at := c.member(leader).Status().Commit
 	c.write("acknowledged")
 	entries := c.member(leader).Status().Entries
 	c.Members = nil
 	c.disks[others[1]].FlipBit(store.SegmentName(at.Segment()), at.Within()+wire.StampBytes+wire.FrameHeaderBytes, 0)
-	survey, err := store.TakeSurvey(c.disks[others[1]])
-	if check(t, err); (survey.Damage == nil) != (anchors != nil) {
-		t.Fatalf("the directory alone shows this damage: %v", survey.Damage)
+	if anchors != nil {
+		anchors[others[1]] = oldAnchor
 	}
 	for _, id := range others[1:] {
 		c.start(id)

@@ -57,14 +57,22 @@ func spoil(t *testing.T, f *File, blocks ...int64) {
 	}
 }
 
-func TestOneDamagedBlockBringsBackNoEarlierAnchor(t *testing.T) {
-	for block := range int64(fileBytes / wire.BlockBytes) {
+func tearFreeSlots(t *testing.T, f *File) {
+	t.Helper()
+	for len(f.free) > 0 {
+		s := <-f.free
+		spoil(t, f, s.offset, s.offset+int64(len(s.blocks))-wire.BlockBytes)
+	}
+}
+
+func TestOneDamagedBlockBringsBackNoEarlierFrame(t *testing.T) {
+	for block := range int64(longFileBytes / wire.BlockBytes) {
 		settings := settingsIn(t)
 		f := open(t, settings)
-		must(t, errors.Join(f.Save(at(1)), f.writeQuickly(), f.Save(at(2))))
+		must(t, errors.Join(f.Save(at(0)), f.Hold(at(1).Reached, 0)(), f.writeQuickly(), f.Hold(at(2).Reached, 0)()))
 		spoil(t, f, block*wire.BlockBytes)
 		f.Close()
-		if found := open(t, settings).Found; found != at(2) {
+		if found := open(t, settings).Found; found.Held != at(2).Reached {
 			t.Errorf("with block %d damaged it found %+v", block, found)
 		}
 	}
@@ -98,10 +106,7 @@ func TestWritesOverlapAndNoneEndsAheadOfItsSync(t *testing.T) {
 				t.Errorf("wait %d has outlasted its sync", i)
 			}
 		}
-		for len(f.free) > 0 {
-			s := <-f.free
-			spoil(t, f, s.offset, s.offset+wire.BlockBytes)
-		}
+		tearFreeSlots(t, f)
 		f.Close()
 		if held := open(t, settings).Found.Held; held != at(9).Reached {
 			t.Errorf("the slot that was kept has %v", held)
@@ -109,27 +114,25 @@ func TestWritesOverlapAndNoneEndsAheadOfItsSync(t *testing.T) {
 	})
 }
 
-func TestAFileOfThreeBlocksKeepsItsLatestRecordThroughTornWrites(t *testing.T) {
-	for latest := range 3 {
-		settings := settingsIn(t)
-		former := make([]byte, formerFileBytes)
-		for block := range 3 {
-			age := (latest - block + 3) % 3
-			r := record{serial: uint64(9 - age), owner: store.Owner{Cluster: 7, Node: 1}, anchor: at(wire.Position(9 - age))}
-			copy(former[block*wire.BlockBytes:], r.encode())
+// 122d1224 can start again until then, and refuses a long file.
+func TestAFileStaysShortUntilANewFrameIsAnchored(t *testing.T) {
+	settings := settingsIn(t)
+	f := open(t, settings)
+	must(t, errors.Join(f.Save(at(5).Holding(at(5).Reached)), f.Close()))
+	for _, step := range []struct {
+		end  wire.Position
+		size int64
+	}{{5, shortFileBytes}, {6, longFileBytes}, {7, longFileBytes}} {
+		f = open(t, settings)
+		must(t, errors.Join(f.Save(f.Found), f.Hold(at(step.end).Reached, 3)()))
+		tearFreeSlots(t, f)
+		info, err := f.file.Stat()
+		must(t, errors.Join(err, f.Close()))
+		f = open(t, settings)
+		if info.Size() != step.size || f.Found.Held != at(step.end).Reached {
+			t.Errorf("after the frame at %v the file has %d bytes, and holds %v", step.end, info.Size(), f.Found.Held)
 		}
-		must(t, os.WriteFile(settings.AnchorFile, former, 0o600))
-		for range 2 {
-			f := open(t, settings)
-			if f.Found != at(9) {
-				t.Errorf("with the latest in block %d it found %+v", latest, f.Found)
-			}
-			for len(f.free) > 0 {
-				s := <-f.free
-				spoil(t, f, s.offset, s.offset+wire.BlockBytes)
-			}
-			f.Close()
-		}
+		f.Close()
 	}
 }
 
@@ -139,10 +142,7 @@ func TestTornWritesLeaveTheLastSyncedAnchor(t *testing.T) {
 	for end := wire.Position(1); end <= 4; end++ {
 		f := open(t, settings)
 		must(t, f.Save(at(end)))
-		for len(f.free) > 0 {
-			s := <-f.free
-			spoil(t, f, s.offset, s.offset+wire.BlockBytes)
-		}
+		tearFreeSlots(t, f)
 		spoil(t, f, quickBlock*wire.BlockBytes)
 		f.Close()
 		f = open(t, settings)

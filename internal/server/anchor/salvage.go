@@ -18,12 +18,12 @@ func (f *File) salvage(device io.ReaderAt) (data []byte, _ error) {
 	var lost []int64
 	var cause error
 	var isOurs bool
-	for at := int64(0); at < fileBytes; at += wire.BlockBytes {
+	for at := int64(0); at < longFileBytes; at += wire.BlockBytes {
 		block := make([]byte, wire.BlockBytes)
 		if _, err := device.ReadAt(block, at); isUnreadable(err) {
 			clear(block)
 			lost, cause = append(lost, at), cmp.Or(cause, err)
-		} else if errors.Is(err, io.EOF) && at == formerFileBytes {
+		} else if errors.Is(err, io.EOF) && at == shortFileBytes {
 			break
 		} else if err != nil {
 			return nil, err

@@ -22,7 +22,7 @@ func (b badSectors) ReadAt(data []byte, offset int64) (int, error) {
 }
 
 func TestAnAnchorOutlivesBadSectorsWhileOneRecordIsLeft(t *testing.T) {
-	for _, bad := range [][]int64{{2}, {3}, {quickBlock}, {0, 1, 2, 3}, {0, 1, 2, 3, quickBlock}} {
+	for _, bad := range [][]int64{{0}, {1}, {quickBlock}, {0, 1}, {0, 1, quickBlock}} {
 		settings := settingsIn(t)
 		f := open(t, settings)
 		must(t, f.Save(at(1)))
@@ -31,7 +31,7 @@ func TestAnAnchorOutlivesBadSectorsWhileOneRecordIsLeft(t *testing.T) {
 		f.latest = record{owner: f.latest.owner}
 		data, err := f.salvage(badSectors{f.file, bad})
 		f.parse(data)
-		if allAreBad := len(bad) == 5; allAreBad != (err != nil) || !allAreBad && f.Found != at(2) {
+		if allAreBad := len(bad) == 3; allAreBad != (err != nil) || !allAreBad && f.Found != at(2) {
 			t.Errorf("with blocks %v bad it found %+v: %v", bad, f.Found, err)
 		}
 		f.Close()

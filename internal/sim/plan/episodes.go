@@ -271,7 +271,7 @@ func (d *drawing) splitArchive(random *chance.Stream) {
 func (d *drawing) damage() {
 	step := Step{
 		Verb: chance.Pick(d.random, FlipBit, FlipBit, Stale, Misdirect, Spoil, Spoil), Who: d.victim, N: d.random.Below(1000),
-		What: pickWord(d.random, "log log tail tail manifest checkpoint"),
+		What: pickWord(d.random, "log log tail tail manifest floor checkpoint"),
 	}
 	if step.Verb == Spoil && d.random.OneIn(3) {
 		step.For = 2 * d.length()

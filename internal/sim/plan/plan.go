@@ -135,7 +135,7 @@ const (
 )
 
 // Faults of what a disk holds. They are skipped if they would impair a majority. Those that replace the whole
-// directory stop the replica first. Of the rest, WHAT is log, tail, manifest, checkpoint or rows, and N picks the spot.
+// directory stop the replica first. Of the rest, WHAT is log, tail, manifest, floor, checkpoint or rows, and N picks the spot.
 const (
 	BackUp       Verb = "back up WHO"
 	Wipe         Verb = "wipe WHO"

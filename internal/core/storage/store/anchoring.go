@@ -1,31 +1,49 @@
 package store
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // No checksum can tell damage to the last write from a write that a power cut tore. Only a second write, which begins once the first
-// has landed, can. That is the anchor's: a disk that starts behind its anchor has been damaged or rolled back, and is Lost.
-// A seal says as much, but it takes two syncs and seals take turns. Writes to the anchor take one, and overlap.
+// has landed, can. So a written frame is anchored, by two small writes at once: a floor record, with which the directory itself shows
+// damage, and the anchor, which also shows a rollback. Either device may then be bad, or both be damaged, and the loss is noticed.
+// A seal says as much, but it takes two syncs and seals take turns. These take one, and overlap.
 //
 // See journal/decisions/writes/one-sync-commits.md.
 
 // AnchorWritesInFlight is twice a replica's flushes, so that a frame seldom waits for one to end.
 const AnchorWritesInFlight = 8
 
-// anchoring is the state of the writes that raise the anchor over written frames.
+// anchoring is the state of those writes.
 type anchoring struct {
 	asked    progress // The furthest that any has been begun for.
 	inFlight int
+
+	hasBlocks bool // A seal has allocated the floor records' blocks.
+	isWriting [floorBlocks]bool
+	// kept is the block with the furthest record that has landed, which a power cut must not tear. last is the latest to be taken.
+	kept, last int
 }
 
-// anchorSuffices reports whether the anchor alone would show the loss of what is written. Otherwise those frames wait for a seal.
+// takeBlock goes round them, so that one which is damaged is soon written again.
+func (a *anchoring) takeBlock() int {
+	for a.last = (a.last + 1) % floorBlocks; a.isWriting[a.last] || a.last == a.kept; {
+		a.last = (a.last + 1) % floorBlocks
+	}
+	a.isWriting[a.last] = true
+	return a.last
+}
+
+// anchorSuffices reports whether those writes would show the loss of what is written. Otherwise those frames wait for a seal.
 func (s *Store) anchorSuffices() bool {
-	if !s.limits.HasAnchor || s.newAnchorID != 0 || !s.StateSaved() || s.sealing.isLate {
+	if !s.anchoring.hasBlocks || s.newAnchorID != 0 || !s.StateSaved() || s.sealing.isLate {
 		return false
 	}
 	return s.saved.mayAnchor(s.written.mark) && s.written.mark.Compare(s.saved.furthestHeld()) > 0
 }
 
-// anchorIsDue reports whether Advance will begin a write for all that is written.
+// anchorIsDue reports whether Advance will begin to anchor all that is written.
 func (s *Store) anchorIsDue() bool {
 	a := &s.anchoring
 	return s.written.bytes > max(a.asked.bytes, s.durable.bytes) && a.inFlight < AnchorWritesInFlight && s.anchorSuffices()
@@ -38,13 +56,25 @@ func (s *Store) startAnchoring() {
 	reach := s.written
 	s.anchoring.asked = reach
 	s.anchoring.inFlight++
-	raise := func(devices Devices) (struct{}, error) { return struct{}{}, devices.raiseAnchor(reach.mark, 0)() }
-	Start(s.jobs, JobAnchor, raise, func(_ struct{}, err error) {
-		s.anchoring.inFlight--
-		if err != nil {
-			s.failure = fmt.Errorf("this replica can acknowledge nothing more: %w", err)
-			return
+	record, block, salt := floorRecord{s.saved.Generation, reach.mark}, s.anchoring.takeBlock(), s.saved.Salt
+	Start(s.jobs, JobAnchor, func(devices Devices) (struct{}, error) {
+		anchored := devices.raiseAnchor(reach.mark, 0)
+		recorded := record.write(devices.Disk, block, salt)
+		if err := anchored(); err != nil {
+			return struct{}{}, err
 		}
-		s.durable = reach.orLater(s.durable) // A cut that followed these frames may have been sealed meanwhile.
-	})
+		return struct{}{}, recorded
+	}, func(_ struct{}, err error) { s.finishAnchoring(reach, block, err) })
+}
+
+func (s *Store) finishAnchoring(reach progress, block int, err error) {
+	a := &s.anchoring
+	a.inFlight, a.isWriting[block] = a.inFlight-1, false
+	switch {
+	case errors.Is(err, ErrNoSpace): // The next seal covers those frames, or waits for room.
+	case err != nil:
+		s.failure = fmt.Errorf("the log could not be anchored, so this replica can acknowledge nothing more: %w", err)
+	case reach.bytes > s.durable.bytes: // A later write may have landed first, or a cut of these frames been sealed.
+		s.durable, a.kept = reach, block
+	}
 }

@@ -1,12 +1,14 @@
 package store_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"tideline/internal/core/raft"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
+	"tideline/internal/sim/disk"
 )
 
 // newAnchoredRig has a frame in the log, and has just sealed it.
@@ -49,17 +51,61 @@ func TestAFrameIsDurableOnceTheAnchorHasFollowedIt(t *testing.T) {
 	}
 }
 
-func TestTheAnchorShowsDamageToAFrameThatIsDurableAndNotSealed(t *testing.T) {
-	for _, isDamaged := range []bool{false, true} {
+func TestEitherDeviceShowsDamageToAFrameThatIsDurableAndNotSealed(t *testing.T) {
+	for _, also := range []string{"nothing", "an old anchor", "damaged floor records"} {
 		r := newAnchoredRig(t)
+		old := *r.anchor
 		r.run(r.write()...)
 		r.disk.LoseUnsynced()
-		if at := r.log[1].Start(); isDamaged {
-			r.disk.FlipBit(store.SegmentName(at.Segment()), at.Within()+wire.StampBytes+wire.FrameHeaderBytes, 0)
+		if survey, err := store.TakeSurvey(r.disk); err != nil || survey.Damage != nil || survey.Manifest.Floor != lastOf(r.log) {
+			t.Fatalf("the intact directory is %+v: %v", survey, err)
 		}
-		if standing := r.open().Standing(); (standing == wire.Lost) != isDamaged {
-			t.Errorf("it is %t that the frame is damaged, and the disk is %v", isDamaged, standing)
+		at, held := r.log[1].Start(), lastOf(r.log)
+		r.disk.FlipBit(store.SegmentName(at.Segment()), at.Within()+wire.StampBytes+wire.FrameHeaderBytes, 0)
+		switch also {
+		case "an old anchor":
+			*r.anchor = old
+		case "damaged floor records":
+			for offset := int64(4 * wire.BlockBytes); offset < r.disk.Size("manifest"); offset += wire.BlockBytes {
+				r.disk.FlipBit("manifest", offset, 0)
+			}
+			held = wire.LogID{} // It may have been rolled back, for all that it knows.
 		}
+		if hard := r.open().Manifest.Hard; hard.Standing != wire.Lost || hard.Held != held {
+			t.Errorf("with %s besides, the disk is %v and has held %v", also, hard.Standing, hard.Held)
+		}
+	}
+}
+
+// The writes land in any order, and a power cut tears all that are in flight.
+func TestNoFloorRecordIsWrittenOverTheFurthestThatHasLanded(t *testing.T) {
+	r := newAnchoredRig(t)
+	var inFlight []*store.Job
+	for range 200 {
+		inFlight = append(inFlight, r.write()...)
+		durable := r.store.Durable()
+		at := r.random.IntN(len(inFlight))
+		if len(inFlight) < store.AnchorWritesInFlight {
+			continue
+		}
+		torn := r.disk.AfterPowerLoss(1)
+		var offsets []int64
+		torn.After = func(write disk.Operation) {
+			if write.Verb == disk.Write {
+				offsets = append(offsets, write.Offset)
+			}
+		}
+		for _, job := range inFlight {
+			job.Run(store.Devices{Disk: torn})
+		}
+		for _, offset := range offsets {
+			torn.FlipBit("manifest", offset, 0)
+		}
+		if survey, err := store.TakeSurvey(torn); err != nil || survey.Manifest.Floor.End < durable {
+			t.Fatalf("the log is durable to %v, and a power cut leaves the floor at %v: %v", durable, survey.Manifest.Floor, err)
+		}
+		r.run(inFlight[at])
+		inFlight = slices.Delete(inFlight, at, at+1)
 	}
 }
 

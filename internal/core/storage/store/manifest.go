@@ -24,7 +24,7 @@ const (
 
 // Manifest is the root of a directory.
 //
-// The manifest file has four blocks. Generation g goes to blocks g%2 and g%2+2, so a torn write leaves the previous
+// The manifest has four blocks, and the floor records follow (floor_records.go). Generation g goes to blocks g%2 and g%2+2, so a torn write leaves the previous
 // generation whole, and one damaged block leaves the current one whole. Each block is, in little-endian:
 //
 //	0            8     12        16       20
@@ -67,7 +67,8 @@ type Manifest struct {
 	KeyGeneration uint32
 	Proof         wire.CommitProof // A relay's latest.
 
-	// Floor is where the log had been written to when this generation was. It may have gone further since.
+	// Floor is where the log had been written to when this generation was. It may have gone further since. A survey raises it
+	// to the furthest floor record.
 	Floor wire.LogID
 	// Cut is the last generation that shortened the log. Beyond Floor, slots stamped before it are leftovers.
 	Cut    uint64

@@ -52,6 +52,9 @@ func takeSurvey(disk Disk, read checkpointReader, digestOf DigestOf) (*Survey, e
 	if m == nil {
 		return nil, doubt
 	}
+	if err := m.raiseFloor(disk); err != nil {
+		return nil, err
+	}
 	s, err := surveyFrom(m, disk, read, digestOf)
 	if err != nil {
 		return nil, err
