@@ -17,8 +17,8 @@ func newVouchCommand() *cobra.Command {
 		Long: "Let a disk whose anchor is missing vote again, on your word that it is not old. Run it on the stopped\n" +
 			"replica. It is needed only when so many anchors are missing that no leader can be elected: otherwise the\n" +
 			"leader admits the replica by itself. It does the same for a disk that logs recovery.may-be-a-backup.\n\n" +
-			"If the disk was restored from a snapshot or a backup after all, or its last write before a power cut is\n" +
-			"damaged, acknowledged appends may be lost, and the log may fork. See 'A missing anchor' in docs/runbook.md.",
+			"If the disk was restored from a snapshot or a backup after all, acknowledged appends may be lost, and the log\n" +
+			"may fork. See 'A missing anchor' in docs/runbook.md.",
 		Example: "  tideline vouch --config /etc/tideline.toml --" + risk,
 	}, func(command *cobra.Command, settings config.Config) error {
 		path, err := host.Vouch(settings)

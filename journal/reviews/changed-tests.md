@@ -1790,9 +1790,10 @@ These follow [the new rule](../decisions/writes/one-sync-commits.md). They have 
 | The simulator's check of a commit | It also accepts written copies on all of three or more voters, unless the term or the members are new. The leader's own copy now counts only once it is durable, and each report of a written frame is held against the disk. | It allows the new rule, and is otherwise stricter. The ledger and the excuses are unchanged. |
 | The simulator's copy over the files | It puts back the anchor too only if a seal has followed the backup. Otherwise the anchor must show the copy. | **Narrower.** The case that it leaves is the fault `roll back`, which seeds draw. No excuse was added. |
 | The simulator's anchor | Its sync takes time, and can hang. Seeds have a story that cuts the power ahead of the anchors. | Stricter. |
+| The simulator's rehearsals of damage | They recover a damaged log with no help from the anchor. Seeds also damage floor records. | Stricter. |
 | The round `anchors` (P67) | Up to eight appends in a row may be saved once three anchors hang, and then none. It was none. | **Looser,** as the rule is. `unanchored-resume` checks that those are not lost. |
 | `TestASlowFollowerSlowsNoProducer`, now `TestASlowFollowerCostsAProducerOneSync` | The p99 may rise by 2.5 ms, where it could rise by half. Through a proxy that loses packets it may be 14 ms, and is 11.5. | Tighter in milliseconds, since the usual p99 fell from about 12 to 4.2. That one case is looser as a ratio. |
 | `TestReadersLeaveASlowNodeWithinASecond` | The deliveries' p99 may be 2.5 ms more than one and a half times the healthy one. | Likewise. |
 | The model's lone client, its waits before a fault, and Harrowgate | 3 ms from 7; 4 from 15; p99s of 4.5 and 14 from 13 and 23. | Tighter. |
 | The budgets of an append's work | Syncs now include the anchor's: 11.5 from 16 alone, 0.31 from 0.2 in a crowd, and 0.076 from 0.052 for small ones. A lone append has 96,000 statements, from 86,000. | Three are **looser**, and the other six tighter. |
-| The anchor's tests of torn writes and bad sectors | They tear every free slot, and spoil blocks of the new layout. | As strict. |
+| The anchor's test of torn writes | It tears every free slot. | As strict. |

@@ -1,6 +1,6 @@
 # An append waits for one sync
 
-**Current.** A frame commits once every voter has written it, or once a majority has written it and then raised its anchor over it, whichever comes first. Seals follow in the background.
+**Current.** A frame commits once every voter has written it, or once a majority has written it and then anchored it, whichever comes first. To anchor a frame is to write the anchor and a floor record, side by side. Seals follow in the background.
 RESULT
 
 2027-01-10. It replaces the rule of [N62](../../bugs/consensus/N62-a-resume-beside-a-damaged-write.md), and keeps that file's proof.
@@ -33,8 +33,8 @@ the greater of two positions. It needs three voters.
 
 Let f be the number of disks that may be bad, so that a majority is more than f.
 
-**Anchored on a majority.** The anchor is raised only over frames that have landed, so it is never ahead of an intact disk. A disk that starts behind it was damaged or rolled back, and is Lost. So each
-member of that majority has the frame, or knows that it may have had it. That is all that the seal gave to elections. Recovery already made this check, and is unchanged.
+**Anchored on a majority.** Both writes begin only once the frame has landed, so neither is ever ahead of an intact disk. A disk that starts behind either was damaged or rolled back, and is Lost. So each
+member of that majority has the frame, or knows that it may have had it. That is all that the seal gave to elections. Recovery only takes the furthest floor record for the manifest's floor, and is otherwise unchanged.
 
 **Written on all.** Up to f disks may now lose the frame and not know. The others are a majority, and intact. Compare a history in which those others had anchored the frame and a power cut tore it on the f.
 The disks hold the same frames in both, and each intact one raises its anchor as it starts. So every election goes as it would after a commit of the first kind. Disks that go bad later count against the same f,
@@ -45,13 +45,13 @@ since a bad disk heals only by being admitted, with a later frame.
 | A new leader's first frame, or a change of members | Neither commits by written copies, nor does any frame behind one that is uncommitted. Once such a frame is anchored on a majority, so is all before it. The arguments about growth, learners and shared seats thus rest on what they did. |
 | A voter that has restarted | It must count, as for a majority. Otherwise no frame commits by written copies. |
 | The leader's own disk | It is one of the voters. |
-| A cut | It is sealed before any later frame is written. A late write to the anchor can only name a frame that the disk once held, which `CutFrom` excuses. Where `CutFrom` or a damaged disk's `Held` would hide the loss of a new frame, that frame waits for its seal. |
+| A cut | It is sealed before any later frame is written. It voids the floor records before it. A late write to the anchor can only name a frame that the disk once held, which `CutFrom` excuses. Where `CutFrom` or a damaged disk's `Held` would hide the loss of a new frame, that frame waits for its seal. |
 | Frames of an earlier term, a Lost disk, a missing anchor | The anchor says nothing of those, so they wait for a seal, and are not reported as written. |
 | A process that is killed | Its memory mark has all that it reported as written. So only a reboot can hide a loss. |
 | A leader that was reverted with its memory | An acknowledgement has the digest of its last written frame too, and a reply to a heartbeat counts written frames among those that may have committed. |
 | Relays, proxies and learners | They learn of a commit as before, and no commit rests on them. |
 | An anchor that hangs | A frame is reported as written only once a write to the anchor is begun for it, and eight may be in flight. So what no anchor covers stays small, with no timer. |
-| One bad block in the anchor | The floor no longer backs it up, so each record is written twice. |
+| One bad block in the anchor | Each record is written twice. |
 | Two syncs of the anchor at once | Linux reports a failed write once to each open file, so one sync could take the other's error. Each slot has a descriptor of its own. |
 
 ## What narrows
@@ -61,10 +61,9 @@ None of these touches the promises or the table of restarts.
 - **A backup of the data and the anchor, copied over both after a reboot.** The rename gave that away if the backup lacked any acknowledged frame. Now it does if any seal followed the backup. Seals begin at once on a quiet
   log, and 50 ms apart on a busy one, and a replica stops acknowledging if one takes a second. This cannot be closed while an acknowledgement waits for no change of a name: the files are then those of a power cut at the time
   of the backup. Nor need it be. To put back both is to restore the machine, which a snapshot of both volumes has always done unnoticed. By default that loses nothing, and it makes the word of `resume` false, as its help now says.
-  The anchor alone still gives away every copied or rolled-back data disk.
-- **More than f disks that lose a last write,** within one sync of a power cut, cannot know. If every voter returns, one intact copy still wins. If only they return, the cluster waits, and a `resume` loses the entry. It used to stop as a lost majority.
-- **A disk whose anchor is gone and whose last write is damaged** looks intact to `vouch`. That command already names its risk, and now names this cause. A forced restart from such a disk reports no damage either, since it reads no anchor.
-- **A disk that is damaged above its floor** abstains, where beneath it, it still knows how far its log went. That matters only if a majority is damaged within 50 ms of entries.
+  The anchor alone gives away a data disk that is copied or rolled back over any anchored frame.
+- **More than f disks that lose a last write,** within one sync of a power cut, cannot know. If every voter returns, one intact copy still wins. If only they return, the cluster waits, and a `resume` loses the entry,
+  as `strict_recovery = false` does by itself. It used to stop as a lost majority. Nor would `inspect` or a forced restart see damage to such a write.
 
 ## What it gains
 
@@ -90,6 +89,11 @@ GATE
 
 ## Wrong guesses
 
+- **That the anchor alone would do.** The first version wrote no floor record, and passed 19,000 seeds, the search and the power-loss rounds. An independent test then lost an acknowledged entry on real processes, with one bad machine: two voters down,
+  a reboot, a flipped bit in one holder's last frame, that holder's anchor put back or damaged, and a true `resume`. It also found that three damaged last writes stopped the cluster as a lost majority, where one intact log had been enough, and that `inspect`,
+  `vouch` and a forced restart no longer saw such damage. I had listed two of those as narrowings that no promise rests on. All had one cause: the floor and the anchor used to back each other up, and I had kept one.
+  The simulator could not see it, since its rehearsals of damage always had the true anchor. They now have none, and catch a recovery that ignores the floor records.
+- **That the anchor's file could grow as it is opened.** That took away the way back to 122d1224 from a minority that had merely started, and failed on a full device. It now grows with the first new frame, if there is room.
 - I expected a killed process to need the memory mark to notice damage to a frame that was only written. The anchor's write is in the kernel's cache by then, so the planted bug survived. The mark matters only when both volumes go back under a running kernel.
 - The first two stagings of `unanchored-resume` never hid the damage. On a quiet log a seal begins at once, and its manifest lands long before a test can cut the power. The round now hangs an earlier seal first.
 - The simulator does not catch a late write to the anchor that undoes a cut, in 300 seeds or in a scenario aimed at it. It must land between the cut's seal and the next flush, and cover every frame. `TestALateWriteToTheAnchorUndoesNoCut` has that case.
