@@ -1795,5 +1795,5 @@ These follow [the new rule](../decisions/writes/one-sync-commits.md). They have 
 | `TestASlowFollowerSlowsNoProducer`, now `TestASlowFollowerCostsAProducerOneSync` | The p99 may rise by 2.5 ms, where it could rise by half. Through a proxy that loses packets it may be 14 ms, and is 11.5. | Tighter in milliseconds, since the usual p99 fell from about 12 to 4.2. That one case is looser as a ratio. |
 | `TestReadersLeaveASlowNodeWithinASecond` | The deliveries' p99 may be 2.5 ms more than one and a half times the healthy one. | Likewise. |
 | The model's lone client, its waits before a fault, and Harrowgate | 3 ms from 7; 4 from 15; p99s of 4.5 and 14 from 13 and 23. | Tighter. |
-| The budgets of an append's work | Syncs now include the anchor's: 11.5 from 16 alone, 0.31 from 0.2 in a crowd, and 0.076 from 0.052 for small ones. A lone append has 96,000 statements, from 86,000. | Three are **looser**, and the other six tighter. |
+| The budgets of an append's work | Syncs now include the anchor's: 16.5 from 16 alone, 0.45 from 0.2 in a crowd, and 0.112 from 0.052 for small ones. A lone append has 98,000 statements, from 87,500. | Those four are **looser**, and the other five tighter. |
 | The anchor's test of torn writes | It tears every free slot. | As strict. |

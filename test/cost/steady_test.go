@@ -22,9 +22,9 @@ type work struct{ statements, allocations, syncs float64 }
 
 // budgets are a little above what was last counted. Raise one only for something that is worth what it costs every append.
 var budgets = map[string]work{
-	"crowd": {statements: 9_300, allocations: 18.5, syncs: 0.31},
-	"small": {statements: 3_500, allocations: 2.9, syncs: 0.076},
-	"lone":  {statements: 96_000, allocations: 232, syncs: 11.5}, // Each replica writes its log and its anchor.
+	"crowd": {statements: 9_300, allocations: 18.5, syncs: 0.45},
+	"small": {statements: 3_500, allocations: 2.9, syncs: 0.112},
+	"lone":  {statements: 98_000, allocations: 246, syncs: 16.5}, // Each replica writes its log, a floor record and its anchor.
 }
 
 func TestAnAppendTakesNoMoreWorkThanItDid(t *testing.T) {

@@ -75,11 +75,11 @@ Counted in the model, for one append over five replicas. The model had left out 
 
 | | budget before | now |
 | --- | --- | --- |
-| a lone append: syncs | 16 | 10.9 |
-| a lone append: statements | 86,000 | 92,100, since each follower acknowledges twice |
-| in a crowd: syncs | 0.2 | 0.29 |
+| a lone append: syncs | 16 | 16.0 |
+| a lone append: statements | 87,500 | 94,400, since each follower acknowledges twice |
+| in a crowd: syncs | 0.2 | 0.43 |
 
-At Harrowgate's load the anchor's device takes about 1,400 writes of 8 KiB a second in the model, where it took one for each seal. A slower device gets fewer, each of which covers more.
+At Harrowgate's load the anchor's device takes about 1,400 writes of 8 KiB a second in the model, where it took one for each seal, and the data disk as many of 4 KiB. A slower device gets fewer, each of which covers more.
 
 The health checks still take a disk's time to be a flush and a seal, since votes wait for seals. So their limits are as they were.
 
