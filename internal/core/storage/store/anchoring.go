@@ -20,16 +20,16 @@ type anchoring struct {
 	asked    progress // The furthest that any has been begun for.
 	inFlight int
 
-	hasBlocks bool // A seal has allocated the floor records' blocks.
-	isWriting [floorBlocks]bool
-	// kept is the block with the furthest record that has landed, which a power cut must not tear. last is the latest to be taken.
+	hasSlots  bool // A seal has allocated the floor records' slots.
+	isWriting [floorSlots]bool
+	// kept is the slot with the furthest record that has landed, which a power cut must not tear. last is the latest to be taken.
 	kept, last int
 }
 
-// takeBlock goes round them, so that one which is damaged is soon written again.
-func (a *anchoring) takeBlock() int {
-	for a.last = (a.last + 1) % floorBlocks; a.isWriting[a.last] || a.last == a.kept; {
-		a.last = (a.last + 1) % floorBlocks
+// takeSlot goes round them, so that one which is damaged is soon written again.
+func (a *anchoring) takeSlot() int {
+	for a.last = (a.last + 1) % floorSlots; a.isWriting[a.last] || a.last == a.kept; {
+		a.last = (a.last + 1) % floorSlots
 	}
 	a.isWriting[a.last] = true
 	return a.last
@@ -37,7 +37,7 @@ func (a *anchoring) takeBlock() int {
 
 // anchorSuffices reports whether those writes would show the loss of what is written. Otherwise those frames wait for a seal.
 func (s *Store) anchorSuffices() bool {
-	if !s.anchoring.hasBlocks || s.newAnchorID != 0 || !s.StateSaved() || s.sealing.isLate {
+	if !s.anchoring.hasSlots || s.newAnchorID != 0 || !s.StateSaved() || s.sealing.isLate {
 		return false
 	}
 	return s.saved.mayAnchor(s.written.mark) && s.written.mark.Compare(s.saved.furthestHeld()) > 0
@@ -56,25 +56,25 @@ func (s *Store) startAnchoring() {
 	reach := s.written
 	s.anchoring.asked = reach
 	s.anchoring.inFlight++
-	record, block, salt := floorRecord{s.saved.Generation, reach.mark}, s.anchoring.takeBlock(), s.saved.Salt
+	record, slot, salt := floorRecord{s.saved.Generation, reach.mark}, s.anchoring.takeSlot(), s.saved.Salt
 	Start(s.jobs, JobAnchor, func(devices Devices) (struct{}, error) {
 		anchored := devices.raiseAnchor(reach.mark, 0)
-		recorded := record.write(devices.Disk, block, salt)
+		recorded := record.write(devices.Disk, slot, salt)
 		if err := anchored(); err != nil {
 			return struct{}{}, err
 		}
 		return struct{}{}, recorded
-	}, func(_ struct{}, err error) { s.finishAnchoring(reach, block, err) })
+	}, func(_ struct{}, err error) { s.finishAnchoring(reach, slot, err) })
 }
 
-func (s *Store) finishAnchoring(reach progress, block int, err error) {
+func (s *Store) finishAnchoring(reach progress, slot int, err error) {
 	a := &s.anchoring
-	a.inFlight, a.isWriting[block] = a.inFlight-1, false
+	a.inFlight, a.isWriting[slot] = a.inFlight-1, false
 	switch {
 	case errors.Is(err, ErrNoSpace): // The next seal covers those frames, or waits for room.
 	case err != nil:
 		s.failure = fmt.Errorf("the log could not be anchored, so this replica can acknowledge nothing more: %w", err)
 	case reach.bytes > s.durable.bytes: // A later write may have landed first, or a cut of these frames been sealed.
-		s.durable, a.kept = reach, block
+		s.durable, a.kept = reach, slot
 	}
 }

@@ -52,7 +52,7 @@ func TestAFrameIsDurableOnceTheAnchorHasFollowedIt(t *testing.T) {
 }
 
 func TestEitherDeviceShowsDamageToAFrameThatIsDurableAndNotSealed(t *testing.T) {
-	for _, also := range []string{"nothing", "an old anchor", "damaged floor records"} {
+	for _, also := range []string{"nothing", "an old anchor", "an old anchor and one copy of each record", "damaged floor records"} {
 		r := newAnchoredRig(t)
 		old := *r.anchor
 		r.run(r.write()...)
@@ -65,6 +65,11 @@ func TestEitherDeviceShowsDamageToAFrameThatIsDurableAndNotSealed(t *testing.T) 
 		switch also {
 		case "an old anchor":
 			*r.anchor = old
+		case "an old anchor and one copy of each record":
+			*r.anchor = old
+			for offset := int64(4 * wire.BlockBytes); offset < r.disk.Size("manifest"); offset += 2 * wire.BlockBytes {
+				r.disk.FlipBit("manifest", offset, 0)
+			}
 		case "damaged floor records":
 			for offset := int64(4 * wire.BlockBytes); offset < r.disk.Size("manifest"); offset += wire.BlockBytes {
 				r.disk.FlipBit("manifest", offset, 0)
@@ -92,7 +97,7 @@ func TestNoFloorRecordIsWrittenOverTheFurthestThatHasLanded(t *testing.T) {
 		var offsets []int64
 		torn.After = func(write disk.Operation) {
 			if write.Verb == disk.Write {
-				offsets = append(offsets, write.Offset)
+				offsets = append(offsets, write.Offset, write.Offset+wire.BlockBytes)
 			}
 		}
 		for _, job := range inFlight {

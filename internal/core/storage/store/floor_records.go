@@ -8,7 +8,7 @@ import (
 )
 
 // A floor record raises the manifest's floor with one small write, and several may be in flight. They lie in the manifest's file,
-// behind its own blocks, one to a block:
+// behind its own blocks. A slot has two blocks, each with the same record, so that one damaged block leaves it whole:
 //
 //	0            8      16    24    28
 //	+------------+------+-----+-----+-------
@@ -22,17 +22,18 @@ type floorRecord struct {
 }
 
 const (
-	// floorBlocks has one for each write in flight, and one for the latest that has landed.
-	floorBlocks      = AnchorWritesInFlight + 1
+	// floorSlots has one for each write in flight, and one for the latest that has landed.
+	floorSlots       = AnchorWritesInFlight + 1
+	floorSlotBytes   = 2 * wire.BlockBytes
 	floorRecordBytes = 24
 )
 
 // allocateFloorRecords must be followed by a sync of the manifest.
 func allocateFloorRecords(disk Disk) error {
-	return disk.Allocate(manifestName, floorOffset(floorBlocks))
+	return disk.Allocate(manifestName, floorOffset(floorSlots))
 }
 
-func floorOffset(block int) int64 { return int64(manifestBlocks+block) * wire.BlockBytes }
+func floorOffset(slot int) int64 { return int64(manifestBlocks*wire.BlockBytes + slot*floorSlotBytes) }
 
 func floorChecksum(data []byte, salt uint64) uint32 {
 	var covered [floorRecordBytes + 8]byte
@@ -40,19 +41,19 @@ func floorChecksum(data []byte, salt uint64) uint32 {
 	return wire.Checksum(covered[:])
 }
 
-func (r floorRecord) write(disk Disk, block int, salt uint64) error {
+func (r floorRecord) write(disk Disk, slot int, salt uint64) error {
 	data := make([]byte, floorRecordBytes+4)
 	binary.LittleEndian.PutUint64(data, r.generation)
 	binary.LittleEndian.PutUint64(data[8:], uint64(r.floor.Term))
 	binary.LittleEndian.PutUint64(data[16:], uint64(r.floor.End))
 	binary.LittleEndian.PutUint32(data[floorRecordBytes:], floorChecksum(data, salt))
-	return disk.WriteSynced(manifestName, floorOffset(block), data, zeros[len(data):])
+	return disk.WriteSynced(manifestName, floorOffset(slot), data, zeros[len(data):], data, zeros[len(data):])
 }
 
-// raiseFloor takes in the floor records. One that is torn or cannot be read is passed over, since the anchor says as much.
+// raiseFloor takes in the floor records. A block that is torn or cannot be read is passed over.
 func (m *Manifest) raiseFloor(disk Disk) error {
-	for block := range floorBlocks {
-		data, err := disk.Read(manifestName, floorOffset(block), floorRecordBytes+4)
+	for offset := floorOffset(0); offset < floorOffset(floorSlots); offset += wire.BlockBytes {
+		data, err := disk.Read(manifestName, offset, floorRecordBytes+4)
 		switch {
 		case errors.Is(err, ErrUnreadable):
 			continue
