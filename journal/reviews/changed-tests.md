@@ -1797,3 +1797,4 @@ These follow [the new rule](../decisions/writes/one-sync-commits.md). They have 
 | The model's lone client, its waits before a fault, and Harrowgate | 3 ms from 7; 4 from 15; p99s of 4.5 and 14 from 13 and 23. | Tighter. |
 | The budgets of an append's work | Syncs now include the anchor's: 16.5 from 16 alone, 0.45 from 0.2 in a crowd, and 0.112 from 0.052 for small ones. A lone append has 98,000 statements, from 87,500. | Those four are **looser**, and the other five tighter. |
 | The anchor's test of torn writes | It tears every free slot. | As strict. |
+| The scenario `leftover-beyond-a-torn-tail` | It waits for every replica to be admitted before each handover. Without that the handover was refused in about 1 seed of 100, before this rule too. | As strict. It still catches `no-cut-generation`. |
