@@ -1,7 +1,7 @@
 # An append waits for one sync
 
 **Current.** A frame commits once every voter has written it, or once a majority has written it and then anchored it, whichever comes first. To anchor a frame is to write the anchor and a floor record, side by side. Seals follow in the background.
-RESULT
+With 2 ms syncs a lone append's median went from 8.0 ms to 3.6, and Harrowgate's from 15 to under 10. Its p99 did not clearly move on the hosts that we had.
 
 2027-01-10. It replaces the rule of [N62](../../bugs/consensus/N62-a-resume-beside-a-damaged-write.md), and keeps that file's proof.
 
@@ -56,7 +56,7 @@ since a bad disk heals only by being admitted, with a later frame.
 
 ## What narrows
 
-None of these touches the promises or the table of restarts.
+The six promises and the table of restarts hold. Two lesser statements of the manual were reworded, P67 and P85 of [the black-box check](../../../test/promises/promises.md), and P57 and P64 now have the exceptions below.
 
 - **A backup of the data and the anchor, copied over both after a reboot.** The rename gave that away if the backup lacked any acknowledged frame. Now it does if any seal followed the backup. Seals begin at once on a quiet
   log, and 50 ms apart on a busy one, and a replica stops acknowledging if one takes a second. This cannot be closed while an acknowledgement waits for no change of a name: the files are then those of a power cut at the time
@@ -64,10 +64,30 @@ None of these touches the promises or the table of restarts.
   The anchor alone gives away a data disk that is copied or rolled back over any anchored frame.
 - **More than f disks that lose a last write,** within one sync of a power cut, cannot know. If every voter returns, one intact copy still wins. If only they return, the cluster waits, and a `resume` loses the entry,
   as `strict_recovery = false` does by itself. It used to stop as a lost majority. Nor would `inspect` or a forced restart see damage to such a write.
+- **An anchor that lands just before a power cut, without its floor record.** If that frame is then damaged, the disk looks rolled back, and abstains. So does one whose memory mark alone has the frame. With a majority of such disks the
+  cluster stops as a lost majority, where damage beneath the floor lets one intact log win. Nothing is lost.
+- **Three damaged blocks and an old anchor on one machine,** namely the last frame and both copies of its floor record, pass for a tear. The manifest's two copies had the generation file behind them, and these have nothing.
 
 ## What it gains
 
-TIMINGS
+Five replicas and the load shared a 32-core EPYC VM, with the data on tmpfs and `--sync-ms 2`. *Before* is 7042baf2. *Step 1* is this code with the second way to commit turned off. The three ran in turn, three times,
+and every run that ended passed its audit. Floor records then had one copy. Waits are p50 / p99 in ms, and the cores that the host withheld are in brackets.
+
+| | before | step 1 | both steps |
+| --- | --- | --- | --- |
+| lone.toml, 2 s | 9.7 / 12.1 (0.9); 9.1 / 11.2 (0.1); **8.0 / 9.7** | 7.6 / 11.3 (1.5); 5.9 / 6.8; **5.8 / 6.6** | 3.9 / 4.9; 3.6 / 4.9; **3.6 / 4.4** |
+| harrowgate.toml, 8 s | over its 40 s; 346 / 6,250 (7.2); **15.0 / 20.9** | 14.2 / 79 (2.1); 13.7 / 878 (0.7); **10.1 / 16.7** (0.5) | 9.4 / 45 (0.6); over its 40 s; **9.8 / 20.1** (1.5) |
+| the replicas' cores in the last of those | 13.7 | 14.4 | 14.1 |
+| the same with one follower killed, once | 17.6 / 43 (0.5) | | 11.0 / 24.5 (0.5) |
+| a third of the rate for 5 s, on a real disk whose fsync takes 0.3 ms, with no delay | 405 / 2,450 (16.5); **9.2 / 26.8** | | 204 / 619 (14.3); **6.7 / 24.4** (0.1) |
+| the replicas' cores in the last of those | 9.9 | | 11.1 |
+
+The floor in the three passes was 7.5 / 114, 10.8 / 47 and **4.3 / 5.2**, so only the last pass, in bold, had a quiet host. **At the full load these runs show the median's gain, and do not show what step 2 adds to step 1, or any gain in the p99.**
+Step 2 waits for the slowest of five, and on one crowded machine that is seldom much ahead of the anchors of the quickest three. An earlier set of three passes lost 3 to 19 cores in every run at the full load, and ranks nothing.
+On the real disk the two more writes cost 1.3 cores over the five replicas.
+
+The model of a rack, in which each replica has a machine of its own, separates the steps better. Harrowgate's p50 / p99 there is 3.4 / 3.9, from a p99 of about 12. A light load has 2.6 / 3.4, and 4.7 / 5.2 beside a slow follower.
+The lone client misses its target of 3.5 ms by 0.1. Its floor is the sync's 2 ms, which takes 2.6 as a sleep, and two round trips.
 
 ## What it costs
 
@@ -85,7 +105,24 @@ The health checks still take a disk's time to be a flush and a seal, since votes
 
 ## How it was tested
 
-GATE
+| check | result |
+| --- | --- |
+| The exhaustive search, with the anchor's write as an event | It holds with an election, two entries, a power loss or a rollback. It finds three planted bugs, "all but one written" among them. |
+| Every spread of one frame over one to seven voters, on the real `raft.Node` | Each commit outlasts a power cut, the most bad disks, and a `resume` by the worst majority. |
+| Planted bugs | The simulator catches eleven new ones, each within a few seeds. |
+| The rounds of power loss on real processes | They hold, with a new one in which the last entry has no anchor. |
+| An independent test on real processes | It broke the first version (below). Its eight cases pass now. |
+| Fresh seeds | SEEDS |
+
+The share of runs with an excused loss did not move: 36 of 1,500 with mistakes, against 35 for the same seeds before. These seeds failed, and none by this rule. Their numbers mean nothing once the plans change.
+
+| seed | what happened |
+| --- | --- |
+| 8603170, with mistakes | A run was reverted while it was unproven, became Lost, and was rebuilt and admitted. The check wanted it to stop. |
+| 3, with mistakes | A leader refused an append, was reverted with no sign, and saved it. That is a known issue. |
+| 8641349, with mistakes | A leader that was reverted with no sign gave a stale read, confirmed by an heir that had never had the later frames. The excuse for that case knows only proven followers, and was left so. |
+| 8649214, with mistakes | A file of rows was adopted with two copies, just after the operator had retired the twin machine of a third voter. Not traced further. |
+| 8531027 | An upgrade was finalized though member 2 had never run the new release, beside a sole voter. Not traced further. |
 
 ## Wrong guesses
 
