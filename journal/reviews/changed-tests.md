@@ -1783,7 +1783,7 @@ and the saved plans that fill a disk have the defaults. No step or expectation c
 
 ## One sync for a commit
 
-These follow [the new rule](../decisions/writes/one-sync-commits.md). They have yet to be checked by someone else.
+These follow [the new rule](../decisions/writes/one-sync-commits.md). An independent test checked them, but for the last two rows.
 
 | test | change | as strict? |
 | --- | --- | --- |
@@ -1798,3 +1798,4 @@ These follow [the new rule](../decisions/writes/one-sync-commits.md). They have 
 | The budgets of an append's work | Syncs now include the anchor's: 16.5 from 16 alone, 0.45 from 0.2 in a crowd, and 0.112 from 0.052 for small ones. A lone append has 98,000 statements, from 87,500. | Those four are **looser**, and the other five tighter. |
 | The anchor's test of torn writes | It tears every free slot. | As strict. |
 | The scenario `leftover-beyond-a-torn-tail` | It waits for every replica to be admitted before each handover. Without that the handover was refused in about 1 seed of 100, before this rule too. | As strict. It still catches `no-cut-generation`. |
+| The round `unsealed-resume` | It also blanks the victims' floor records, as if the power cut had come before those landed. Otherwise the disks notice the damage, and the resume that the round needs is refused. | As strict. |

@@ -303,7 +303,7 @@ func damageUnsealed(c *cluster, resumes bool) {
 	c.powerOff(n[:3]...)
 	_, value, _ := last.entry(0)
 	for _, victim := range victims {
-		flip(c, victim, value)
+		flipUnnoticed(c, victim, value)
 	}
 	unveil := noWitnesses(c, back...)
 	c.powerless("P19", func() {
@@ -317,6 +317,16 @@ func damageUnsealed(c *cluster, resumes bool) {
 	unveil()
 	c.start(c.everyone()...)
 	c.long()
+}
+
+// flipUnnoticed also blanks the floor records, which lie behind the manifest's four blocks, as if the power had failed before they landed.
+func flipUnnoticed(c *cluster, n *node, value []byte) {
+	flip(c, n, value)
+	manifest, err := os.OpenFile(n.data()+"/manifest", os.O_WRONLY|os.O_SYNC, 0)
+	must(err)
+	defer manifest.Close()
+	_, err = manifest.WriteAt(make([]byte, 18*4096), 4*4096)
+	must(err)
 }
 
 // resumeUnseen gives a true word. It comes from the relay's machine, since the clients' own cannot reach the replicas.
@@ -352,7 +362,7 @@ func damageUnanchored(c *cluster) {
 	c.random.Shuffle(len(n), func(i, j int) { n[i], n[j] = n[j], n[i] })
 	_, value, _ := last.entry(0)
 	for _, victim := range n[:2] {
-		flip(c, victim, value)
+		flipUnnoticed(c, victim, value)
 		must(os.WriteFile(victim.system.mount+"/anchor", anchors[victim], 0o600)) // The power cut may have kept the write that hung.
 	}
 	unveil := noWitnesses(c, n[:3]...)

@@ -56,7 +56,7 @@ since a bad disk heals only by being admitted, with a later frame.
 
 ## What narrows
 
-The six promises and the table of restarts hold. Two lesser statements of the manual were reworded, P67 and P85 of [the black-box check](../../../test/promises/promises.md), and P57 and P64 now have the exceptions below.
+Promise 1 says "a majority of disks intact", and N70 below is a rare case of two bad devices in which a `resume` breaks it. Otherwise the six promises and the table of restarts hold. Two lesser statements of the manual were reworded, P67 and P85 of [the black-box check](../../../test/promises/promises.md), and P57 and P64 now have the exceptions below.
 
 - **A backup of the data and the anchor, copied over both after a reboot.** The rename gave that away if the backup lacked any acknowledged frame. Now it does if any seal followed the backup. Seals begin at once on a quiet
   log, and 50 ms apart on a busy one, and a replica stops acknowledging if one takes a second. This cannot be closed while an acknowledgement waits for no change of a name: the files are then those of a power cut at the time
@@ -64,9 +64,10 @@ The six promises and the table of restarts hold. Two lesser statements of the ma
   The anchor alone gives away a data disk that is copied or rolled back over any anchored frame.
 - **More than f disks that lose a last write,** within one sync of a power cut, cannot know. If every voter returns, one intact copy still wins. If only they return, the cluster waits, and a `resume` loses the entry,
   as `strict_recovery = false` does by itself. It used to stop as a lost majority. Nor would `inspect` or a forced restart see damage to such a write.
-- **An anchor that lands just before a power cut, without its floor record.** If that frame is then damaged, the disk looks rolled back, and abstains. So does one whose memory mark alone has the frame. With a majority of such disks the
+- **N71. An anchor that lands just before a power cut, without its floor record.** If that frame is then damaged, the disk looks rolled back, and abstains. So does one whose memory mark alone has the frame. With a majority of such disks the
   cluster stops as a lost majority, where damage beneath the floor lets one intact log win. Nothing is lost.
-- **Three damaged blocks and an old anchor on one machine,** namely the last frame and both copies of its floor record, pass for a tear. The manifest's two copies had the generation file behind them, and these have nothing.
+- **N70. Three damaged blocks and an old anchor on one machine,** namely the last frame and both copies of its floor record, pass for a tear. A true `resume` without the other holders then loses the entry, which 122d1224 kept.
+  To accuse a disk for a slot with no whole copy would accuse intact ones too, since a power cut leaves the same. The manifest's two copies had the generation file behind them, and these have nothing.
 
 ## What it gains
 
@@ -111,8 +112,8 @@ The health checks still take a disk's time to be a flush and a seal, since votes
 | Every spread of one frame over one to seven voters, on the real `raft.Node` | Each commit outlasts a power cut, the most bad disks, and a `resume` by the worst majority. |
 | Planted bugs | The simulator catches eleven new ones, each within a few seeds. |
 | The rounds of power loss on real processes | They hold, with a new one in which the last entry has no anchor. |
-| An independent test on real processes | It broke the first version (below). Its eight cases pass now. |
-| Fresh seeds | SEEDS |
+| An independent test on real processes | It broke the first version (below). Its eight cases pass now, and [37 rounds under load](../../reviews/one-sync-commits-under-test.md) lost nothing. It left N70 and N71. |
+| Fresh seeds | 19,200 on the first version, 11,900 with single floor records, and over 2,000 on the code as it is. Most were with mistakes or the default mix. |
 
 The share of runs with an excused loss did not move: 36 of 1,500 with mistakes, against 35 for the same seeds before. These seeds failed, and none by this rule. Their numbers mean nothing once the plans change.
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/raft"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -51,8 +52,8 @@ func TestAFrameIsDurableOnceTheAnchorHasFollowedIt(t *testing.T) {
 	}
 }
 
-func TestEitherDeviceShowsDamageToAFrameThatIsDurableAndNotSealed(t *testing.T) {
-	for _, also := range []string{"nothing", "an old anchor", "an old anchor and one copy of each record", "damaged floor records"} {
+func TestTheDirectoryAloneShowsDamageToAFrameThatIsDurableAndNotSealed(t *testing.T) {
+	for _, hasOneCopy := range []bool{false, true} {
 		r := newAnchoredRig(t)
 		old := *r.anchor
 		r.run(r.write()...)
@@ -60,24 +61,12 @@ func TestEitherDeviceShowsDamageToAFrameThatIsDurableAndNotSealed(t *testing.T) 
 		if survey, err := store.TakeSurvey(r.disk); err != nil || survey.Damage != nil || survey.Manifest.Floor != lastOf(r.log) {
 			t.Fatalf("the intact directory is %+v: %v", survey, err)
 		}
-		at, held := r.log[1].Start(), lastOf(r.log)
-		r.disk.FlipBit(store.SegmentName(at.Segment()), at.Within()+wire.StampBytes+wire.FrameHeaderBytes, 0)
-		switch also {
-		case "an old anchor":
-			*r.anchor = old
-		case "an old anchor and one copy of each record":
-			*r.anchor = old
-			for offset := int64(4 * wire.BlockBytes); offset < r.disk.Size("manifest"); offset += 2 * wire.BlockBytes {
-				r.disk.FlipBit("manifest", offset, 0)
-			}
-		case "damaged floor records":
-			for offset := int64(4 * wire.BlockBytes); offset < r.disk.Size("manifest"); offset += wire.BlockBytes {
-				r.disk.FlipBit("manifest", offset, 0)
-			}
-			held = wire.LogID{} // It may have been rolled back, for all that it knows.
+		if r.damageLastFrame(); hasOneCopy {
+			r.damageFloorRecords(2 * wire.BlockBytes)
 		}
-		if hard := r.open().Manifest.Hard; hard.Standing != wire.Lost || hard.Held != held {
-			t.Errorf("with %s besides, the disk is %v and has held %v", also, hard.Standing, hard.Held)
+		*r.anchor = old
+		if hard := r.open().Manifest.Hard; hard.Standing != wire.Lost || hard.Held != lastOf(r.log) {
+			t.Errorf("the disk is %v and has held %v (one copy of each record is damaged: %t)", hard.Standing, hard.Held, hasOneCopy)
 		}
 	}
 }
@@ -180,5 +169,41 @@ func TestASealThatIsLateHoldsUpFramesThoughTheAnchorWorks(t *testing.T) {
 	r.run(hung...)
 	if r.run(r.take(store.JobAnchor, 0)...); r.store.Durable() != lastOf(r.log).End {
 		t.Errorf("once it has ended the log is durable to %v", r.store.Durable())
+	}
+}
+
+func (r *rig) damageLastFrame() {
+	at := r.log[len(r.log)-1].Start()
+	r.disk.FlipBit(store.SegmentName(at.Segment()), at.Within()+wire.StampBytes+wire.FrameHeaderBytes, 0)
+}
+
+func (r *rig) damageFloorRecords(step int64) {
+	for offset := int64(4 * wire.BlockBytes); offset < r.disk.Size("manifest"); offset += step {
+		r.disk.FlipBit("manifest", offset, 0)
+	}
+}
+
+func TestADamagedFrameIsNoticedThoughItsFloorRecordIsGoneAndItsAnchorOld(t *testing.T) {
+	bug := knownbug.Expect(t, "N70")
+	r := newAnchoredRig(t)
+	old := *r.anchor
+	r.run(r.write()...)
+	r.damageLastFrame()
+	r.damageFloorRecords(wire.BlockBytes)
+	if *r.anchor = old; r.open().Standing() != wire.Lost {
+		bug.Errorf("the disk has lost a durable frame, and does not know")
+	}
+}
+
+func TestADamagedDiskKnowsWhatItHeldThoughItsFloorRecordIsGone(t *testing.T) {
+	bug := knownbug.Expect(t, "N71")
+	r := newAnchoredRig(t)
+	r.run(r.write()...)
+	r.damageLastFrame()
+	r.damageFloorRecords(wire.BlockBytes)
+	if hard := r.open().Manifest.Hard; hard.Standing != wire.Lost {
+		t.Fatalf("the disk is %v", hard.Standing)
+	} else if hard.Held != lastOf(r.log) {
+		bug.Errorf("the disk counts as rolled back, and abstains")
 	}
 }
