@@ -201,20 +201,20 @@ func (l *leader) reusedMarkIn(body wire.Body) (reused wire.LogID, found bool) {
 	case *wire.Reject:
 		return body.Reused, body.Reused.End != 0
 	case *wire.Ack:
-		if reused, found = l.differsFrom(body.Match, body.Digest); !found {
-			return l.differsFrom(body.Written, body.WrittenDigest)
+		if reused, found = l.log.differsFrom(body.Match, body.Digest); !found {
+			return l.log.differsFrom(body.Written, body.WrittenDigest)
 		}
 	}
 	return reused, found
 }
 
 // differsFrom reports whether this log has a frame with some other digest at a position, and gives its mark.
-func (l *leader) differsFrom(end wire.Position, digest wire.Digest128) (mark wire.LogID, differs bool) {
-	if digest.IsZero() || end > l.log.Last().End {
+func (l *Log) differsFrom(end wire.Position, digest wire.Digest128) (mark wire.LogID, differs bool) {
+	if digest.IsZero() || end > l.Last().End {
 		return wire.LogID{}, false
 	}
-	mark = l.log.markAt(end)
-	return mark, l.log.differsAt(wire.Tip{LogID: mark, Digest: digest})
+	mark = l.markAt(end)
+	return mark, l.differsAt(wire.Tip{LogID: mark, Digest: digest})
 }
 
 // settleReusedMark stops this leader if it sealed both frames. If an earlier one did, it stops the follower (see recovery_rival.go).
