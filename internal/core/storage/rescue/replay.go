@@ -159,6 +159,9 @@ func (r *replay) apply(frame wire.Frame) error {
 	if !frame.Follows(r.salvage.State.Tip()) {
 		return r.rejectUnlinked(frame.Start())
 	}
+	if err := checkFormat(frame); err != nil {
+		return fmt.Errorf("%s: %w", store.ArchiveName(r.lineage, frame.Start().Segment()), err)
+	}
 	var records []*wire.ArchivedSegment
 	var scrubbed wire.ArchivedState
 	_ = frame.Commands(func(command wire.Command) { // If it does not parse, applying it will say so.

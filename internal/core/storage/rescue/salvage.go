@@ -103,7 +103,24 @@ func (s *Salvage) damaged(format string, args ...any) {
 	s.Damage = append(s.Damage, fmt.Sprintf(format, args...))
 }
 
+// checkFormat refuses a frame at which the cluster left this release behind. What follows it would pass for damage, and a state
+// that had applied it would be written in a format that it does not have.
+func checkFormat(frame wire.Frame) (err error) {
+	_ = frame.Stored(func(command wire.Command) { // If it does not parse, applying it will say so.
+		if set, isSet := command.(*wire.SetFormat); isSet && set.Format > wire.NewestFormat {
+			err = &wire.VersionError{Format: "log", Found: uint32(set.Format), Known: uint32(wire.NewestFormat)}
+		}
+	})
+	return err
+}
+
+// checkpointed is the state from which a disk's frames go on. A manifest learns of a new format only some time after the log.
 func checkpointed(survey *store.Survey) (*state.State, error) {
+	for _, frame := range survey.Frames {
+		if err := checkFormat(frame); err != nil {
+			return nil, err
+		}
+	}
 	if survey.State == nil {
 		return state.New(wire.Membership{}), nil
 	}

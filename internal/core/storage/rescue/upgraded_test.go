@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -181,5 +182,35 @@ func TestAnOverwrittenStateOfADeadClusterIsReported(t *testing.T) {
 		default:
 			t.Errorf("overwritten %t: the restore ends at %v, with the damage %q", isOverwritten, got.State.LogID, got.Damage)
 		}
+	}
+}
+
+// The archive gets a state in a new format only some segments later. The frames in between once passed for damage, to be given up.
+func TestARestoreRefusesALogThatALaterReleaseHasFinalized(t *testing.T) {
+	l := newUpgradedLog(t)
+	record := l.upload(0, l.encoded(true))
+	l.seal(record, &wire.SetFormat{Format: wire.NewestFormat + 1})
+	l.upload(1, nil)
+	_, err := FromArchive(l.archive, upgradedCluster)
+	requireLaterRelease(t, err)
+}
+
+func TestADiskIsRefusedIfOnlyItsLogSaysThatALaterReleaseHasFinalized(t *testing.T) {
+	s := newSite(t, nil, 1)
+	s.die()
+	frames := s.framesOf(0)
+	last := frames[len(frames)-1]
+	header := wire.FrameHeader{Cluster: s.id, Term: last.Term(), After: last.After(), AfterDigest: last.Previous().Digest, FirstIndex: last.FirstIndex()}
+	s.rewrite(0, wire.SealFrame(header, []wire.Command{&wire.SetFormat{Format: wire.NewestFormat + 1}}))
+	_, err := Inspect(s.disks[0], func(wire.Frame, bool) error { return nil })
+	requireLaterRelease(t, err)
+	_, err = FromSurvivors(s.wreck(s.id, 0))
+	requireLaterRelease(t, err)
+}
+
+func requireLaterRelease(t *testing.T, err error) {
+	t.Helper()
+	if unknown, is := errors.AsType[*wire.VersionError](err); !is || wire.Format(unknown.Found) != wire.NewestFormat+1 {
+		t.Errorf("the error is %v", err)
 	}
 }
