@@ -36,7 +36,7 @@ type lifeSign struct {
 	hasLeader bool
 	isLost    bool // Its own disk. With security, one that has only just started looks the same.
 	hasEnded  bool // It knows that most disks are lost.
-	// isUnchecked says that its certificate did not verify, so it could not be asked. It may well have a leader.
+	// isUnchecked says that it could not be asked, since its certificate did not verify or its protocol is another. It may well have a leader.
 	isUnchecked bool
 }
 
@@ -117,7 +117,7 @@ func findRunning(trust *tls.Config, clusters []wire.ClusterID, rosters []wire.Me
 			// The config is the new cluster's, so it does not say whether the old one has security.
 			member, _ := rosters[r].Find(voters[i])
 			plain := make(chan lifeSign, 1)
-			go func() { plain <- plainAnswer(ctx, member) }()
+			go func() { plain <- plainAnswer(ctx, member, clusters) }()
 			answers[r][i] = cmp.Or(secureAnswer(ctx, member, trust.Clone(), clusters), <-plain)
 		})
 	})
@@ -146,7 +146,7 @@ func isRunning(answers []lifeSign, voters int) bool {
 	return intact > voters/2 && !hasEnded
 }
 
-func plainAnswer(ctx context.Context, member wire.Member) lifeSign {
+func plainAnswer(ctx context.Context, member wire.Member, clusters []wire.ClusterID) lifeSign {
 	connection, err := socket.DialTCP(ctx, member.Addr)
 	if err != nil {
 		return lifeSign{}
@@ -160,6 +160,9 @@ func plainAnswer(ctx context.Context, member wire.Member) lifeSign {
 		message, err := reader.Next()
 		if err != nil {
 			return lifeSign{}
+		}
+		if refusal, isResult := message.(*wire.Result); isResult && refusal.Code == wire.WrongVersion && len(clusters) > 0 {
+			return lifeSign{cluster: clusters[0], node: member.ID, isUnchecked: true} // It does not say whose it is.
 		}
 		if s, isStatus := message.(*wire.Status); isStatus {
 			return lifeSign{
