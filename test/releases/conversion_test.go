@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -25,6 +26,10 @@ func TestNothingIsConvertedUntilAMajorityRunsThisRelease(t *testing.T) {
 	}
 	first := c.Node(1)
 	before := filesOf(t, first)
+	vouch := exec.Command(localtest.Binary(t), "vouch", "--config", first.ConfigPath, "--may-lose-acknowledged-appends")
+	if output, err := vouch.CombinedOutput(); err == nil || !strings.Contains(string(output), "an earlier release") {
+		t.Errorf("vouch did not refuse: %s", output)
+	}
 	started := make(chan error, 1)
 	go func() { started <- first.Start() }()
 	ctx, cancel := context.WithTimeout(t.Context(), localtest.Patience)

@@ -117,6 +117,10 @@ func Vouch(settings config.Config) (string, error) {
 		return "", err
 	}
 	defer directory.Close()
+	if store.NeedsConverting(directory) { // Only a start may do that, once a majority has been upgraded.
+		return "", fmt.Errorf("an earlier release wrote %s, and might not start there afterwards. Vouch with that program, or "+
+			"first start a majority with this one", settings.DataDir)
+	}
 	// A file made here could be in a place, or belong to a user, that the replica cannot use. It would then not start at all.
 	if path, err := anchor.Path(settings); err != nil {
 		return "", err
