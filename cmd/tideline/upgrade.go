@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -38,6 +39,9 @@ It is refused while a replica, relay or gateway runs the old release, or a repli
 					return err
 				}
 				present, newest := status.Formats()
+				if left := nodesLacking(present, status); len(left) > 0 {
+					return exitError{exitRefused, errors.New(describeLeftBehind(present, left))}
+				}
 				if old := nodesLacking(newest, status); len(old) > 0 { // The leader hears of a relay's restart only after a moment.
 					return exitError{exitRefused, fmt.Errorf("nothing was finalized: %s", describeOld(old))}
 				}
@@ -68,9 +72,15 @@ func nodesLacking(format int, status client.Status) (ids []int) {
 
 func describeOld(ids []int) string { return fmt.Sprintf("the old release still runs on %v", ids) }
 
+func describeLeftBehind(format int, ids []int) string {
+	return fmt.Sprintf("the upgrade to format %d has been finalized, but %s, which can serve nobody: start the new one there", format, describeOld(ids))
+}
+
 func printUpgrade(output io.Writer, status client.Status) {
 	present, newest := status.Formats()
-	switch old := nodesLacking(newest, status); {
+	switch left, old := nodesLacking(present, status), nodesLacking(newest, status); {
+	case len(left) > 0:
+		fmt.Fprintf(output, "\nNote that %s.\n", describeLeftBehind(present, left))
 	case present == newest:
 	case len(old) > 0:
 		fmt.Fprintf(output, "\nAn upgrade from format %d to %d is under way: %s. Any node can go back.\n", present, newest, describeOld(old))

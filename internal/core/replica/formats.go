@@ -53,8 +53,8 @@ func (f *formats) understandsOther(envelope *wire.Envelope) bool {
 		if envelope.Format < newest {
 			advice = "a release joins only the one before it, so upgrade to that and finalize first"
 		}
-		f.board.Warn(notice.FormatUnknown, "node %d is ignored, since it uses format %d and this release has %d to %d: %s",
-			envelope.From, envelope.Format, wire.OldestFormat, newest, advice)
+		f.board.Warn(notice.FormatUnknown, "node %d is ignored, since it uses format %d, which this release does not speak: %s",
+			envelope.From, envelope.Format, advice)
 	}
 	return false
 }
