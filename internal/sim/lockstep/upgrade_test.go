@@ -9,6 +9,7 @@ import (
 
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 )
 
@@ -95,5 +96,29 @@ func TestAWriteOfTheNextFormatIsNotPassedToTheLeader(t *testing.T) {
 	require(t, c.Wait(time.Second))
 	if results := relay.Results(); len(results) != 1 || results[0].Code != wire.Unsafe || !strings.Contains(results[0].Detail, "finalize") {
 		t.Errorf("the answers are %+v", results)
+	}
+}
+
+func TestTheLogRecordsTheReleaseOfAMemberThatStopsAsTheUpgradeIsFinalized(t *testing.T) {
+	var third replica.Config
+	c := withRelay(t, wire.FirstRelay, func(config *replica.Config) {
+		if config.Release.Name = "new"; config.Node == 3 {
+			third, config.Release = *config, wire.Release{Name: "old", Newest: wire.OldestFormat}
+		}
+	})
+	_, err := c.Write(&wire.HandoverRequest{To: 1})
+	require(t, errors.Join(err, c.Wait(time.Second)))
+	leader, follower, devices := c.Members[0], c.Members[1], c.Members[2].devices
+	c.Members = slices.Delete(c.Members, 2, 3)
+	require(t, errors.Join(c.Start(third, devices), c.Wait(5*time.Second)))
+
+	// The slow disk keeps the new format from being committed until the leader has lost touch with the third.
+	c.Members = c.Members[:3]
+	follower.Delay = func(store.JobKind) time.Duration { return 400 * time.Millisecond }
+	results, err := c.Write(&wire.FinalizeRequest{Format: wire.NewestFormat})
+	follower.Delay = nil
+	require(t, errors.Join(err, c.Wait(5*time.Second)))
+	if status := leader.Status(); results[0].Code != wire.OK || status.Releases.Of(3).Name != "new" {
+		t.Errorf("the answer is %+v, and the log records %v", results[0], status.Releases)
 	}
 }
