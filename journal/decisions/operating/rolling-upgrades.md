@@ -79,4 +79,4 @@ With a field of the state left ungated, that test failed at the first restart.
 ## What is left
 
 - A node that answers an inquiry, and is taken back within the next 50 ms, can leave the one that asked converted alone. That one then waits for the rest of the upgrade.
-- Only `serve` waits. Tools that write to a stopped replica, such as `vouch`, do not ask the others, so use the old program for those until then.
+- So can a node that answers and then fails to start. [An independent test](../../reviews/rolling-upgrades-under-test.md) showed that, and found that rescues took no notice of releases.
