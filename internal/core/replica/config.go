@@ -186,7 +186,7 @@ func DefaultLimits() Limits {
 		WideBatches:       2048,
 		CheckpointBytes:   128 << 20,
 		ChunkBytes:        1 << 20,
-		DeliveryTurns:     256,
+		DeliveryTurns:     384,
 		ConvoyReads:       4,
 		ServedFetches:     8,
 		UploadBytes:       512 << 20,
@@ -208,7 +208,7 @@ func DefaultLimits() Limits {
 func DefaultTiming() Timing {
 	return Timing{
 		Timers:        timing.For(0),
-		DeliveryPause: 8 * time.Millisecond,
+		DeliveryPause: 16 * time.Millisecond,
 		Checkpoint:    10 * time.Second,
 		ScrubPause:    100 * time.Millisecond,
 		LeastAge:      24 * time.Hour,

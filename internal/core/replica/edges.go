@@ -26,7 +26,7 @@ func openEdges(r *Replica) {
 	limits, timing := r.config.Limits, r.config.Timing
 	config := edge.Config{
 		Cluster: r.config.Cluster, ChunkBytes: limits.ChunkBytes, WindowBytes: limits.WindowBytes, ShelfBytes: 3 * limits.CacheBytes,
-		PeerStatus: 2 * timing.Heartbeat, Patience: 2 * timing.Patience, Pause: timing.DeliveryPause / 4,
+		PeerStatus: 2 * timing.Heartbeat, Patience: 2 * timing.Patience, Pause: timing.DeliveryPause / 8,
 	}
 	r.edges, r.lender = edges{supplier: edge.NewSupplier(config, r.node, r.feed), wakeAt: never}, r.feed
 	if r.config.Node.IsEdge() {

@@ -11,7 +11,7 @@ func openFeed(r *Replica) {
 	limits, timing := r.config.Limits, r.config.Timing
 	r.feed = feed.New(feed.Config{
 		SegmentBytes: limits.SegmentBytes, ChunkBytes: limits.ChunkBytes, ConvoyReads: limits.ConvoyReads,
-		Pause: timing.DeliveryPause, Patience: 3 * timing.ElectionTimeout,
+		Pause: timing.DeliveryPause / 2, Patience: 3 * timing.ElectionTimeout,
 	}, r.node, r.state, r.upkeep, r.gauge, &r.jobs, &r.board)
 	r.feed.Rows = r.rows.Finder
 	openEdges(r)

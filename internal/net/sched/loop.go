@@ -32,13 +32,7 @@ func (p *Patience) EndRound(now time.Duration, handled int, hurried bool) (revie
 func (p *Patience) IsPatient() bool { return p.patient }
 
 // Loop runs a goroutine's rounds, with long slices while it is patient.
-type Loop struct {
-	Patience
-	total, lately usage // Its thread's, while it is patient.
-}
-
-// usage is how long a thread has run, and how long it has waited for a core.
-type usage struct{ ran, waited time.Duration }
+type Loop struct{ Patience }
 
 // Run repeats a round, which must call EndRound, until it reports false.
 func (l *Loop) Run(round func() (more bool)) {
@@ -76,30 +70,8 @@ func Yield() {
 }
 
 func (l *Loop) runWhilePatient(round func() bool) (more bool) {
-	l.total = threadUsage()
 	for more = true; more && l.patient; {
 		more = round()
 	}
 	return more
-}
-
-// WaitedPercent is how long a patient loop has lately waited for a core, beside the time that it has had one. Otherwise it fades.
-func (l *Loop) WaitedPercent() int { return int(100 * l.lately.waited / max(l.lately.ran, 1)) }
-
-func (l *Loop) measure() {
-	total := threadUsage()
-	l.lately = usage{l.lately.ran*3/4 + total.ran - l.total.ran, l.lately.waited*3/4 + total.waited - l.total.waited}
-	l.total = total
-}
-
-// EndRound is as for Patience.
-func (l *Loop) EndRound(now time.Duration, handled int, hurried bool) {
-	wasPatient := l.patient && !hurried
-	switch {
-	case !l.Patience.EndRound(now, handled, hurried):
-	case wasPatient:
-		l.measure()
-	default:
-		l.lately.waited -= l.lately.waited / 4
-	}
 }

@@ -1,7 +1,6 @@
 package sched
 
 import (
-	"fmt"
 	"os"
 	"strconv"
 
@@ -45,12 +44,6 @@ func addNice(steps int32) bool {
 	const leastNice = -20
 	settings.Nice += steps
 	return settings.Nice >= leastNice && unix.SchedSetAttr(0, settings, 0) == nil
-}
-
-func threadUsage() (total usage) {
-	text, _ := os.ReadFile("/proc/thread-self/schedstat")
-	_, _ = fmt.Sscan(string(text), &total.ran, &total.waited)
-	return total
 }
 
 // leaveHalfOfTheCores confines the calling thread. Every process chooses alike, so an append's threads find the other half quiet.

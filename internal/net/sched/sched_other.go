@@ -5,5 +5,4 @@ package sched
 func makeAllPrompt() bool  { return false }
 func setThread(int, bool)  {}
 func addNice(int32) bool   { return false }
-func threadUsage() usage   { return usage{} }
 func leaveHalfOfTheCores() {}

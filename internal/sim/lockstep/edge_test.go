@@ -30,7 +30,7 @@ func TestAnEdgeSendsNoEntryThatItsSourceHasErased(t *testing.T) {
 func TestAnEdgesFanOutSendsNoEntryThatItsSourceHasErased(t *testing.T) {
 	c := withRelay(t, wire.FirstEdge, func(config *replica.Config) {
 		if config.Node == wire.FirstEdge {
-			config.Timing.DeliveryPause = 8 * time.Second // A rest is a sixteenth of this.
+			config.Timing.DeliveryPause = 16 * time.Second // A rest is 1/32 of this.
 		}
 	})
 	edge := c.Members[3]

@@ -59,8 +59,6 @@ type Stage struct {
 	due      []*read
 	dueOrder fair.Order[*read]
 	pace     pace
-	// The pauses that the driver and the replica ask for.
-	stretched, hold time.Duration
 
 	unreported, unnoted int // Bytes.
 	messages            []Message
@@ -94,8 +92,7 @@ func New(config Config) *Stage {
 // Step takes in orders. A driver should step all that it has at hand, and then call Flush.
 func (s *Stage) Step(now time.Duration, orders *Orders) {
 	s.now, s.stamp, s.stampedAt = now, orders.Stamp, now
-	s.hold = orders.Hold
-	s.setPause()
+	s.pace.pause = max(s.config.Pause, orders.Hold)
 	for _, order := range orders.List {
 		switch order := order.(type) {
 		case Committed:

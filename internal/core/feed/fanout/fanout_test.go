@@ -23,13 +23,16 @@ type rig struct {
 	sent     []fanout.Message
 	returned []fanout.Returned
 	unnoted  int
+	hold     time.Duration
 }
 
 func newRig() *rig {
 	return &rig{stage: fanout.New(fanout.Config{ChunkBytes: chunkBytes, Pause: pause, Turns: 256})}
 }
 
-func (r *rig) order(orders ...fanout.Order) { r.stage.Step(r.now, &fanout.Orders{List: orders}) }
+func (r *rig) order(orders ...fanout.Order) {
+	r.stage.Step(r.now, &fanout.Orders{List: orders, Hold: r.hold})
+}
 
 // lend gives each read a connection with the number of its loan.
 func (r *rig) lend(user string, streams ...string) fanout.Loan {
@@ -74,15 +77,15 @@ func (r *rig) pass(length time.Duration) {
 }
 
 func TestNoEntryWaitsMuchLongerThanThePauseAndACrowdGetsFewMessages(t *testing.T) {
-	for waitedPercent, stretched := range map[int]time.Duration{0: pause, 200: 2 * pause, 10_000: pause * 5 / 2} {
-		t.Run(fmt.Sprint(waitedPercent), func(t *testing.T) { checkCrowd(t, waitedPercent, stretched) })
+	for hold, longest := range map[time.Duration]time.Duration{0: pause, 2 * pause: 2 * pause, pause * 5 / 2: pause * 5 / 2} {
+		t.Run(fmt.Sprint(hold), func(t *testing.T) { checkCrowd(t, hold, longest) })
 	}
 }
 
-func checkCrowd(t *testing.T, waitedPercent int, pause time.Duration) {
+func checkCrowd(t *testing.T, hold, pause time.Duration) {
 	const readers, frames, spacing = 1000, 200, 500 * time.Microsecond
 	r := newRig()
-	r.stage.Stretch(waitedPercent)
+	r.hold = hold
 	for range readers {
 		r.lend("", "hot")
 	}
