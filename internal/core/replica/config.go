@@ -180,7 +180,7 @@ func DefaultLimits() Limits {
 		CacheBytes:        64 << 20,
 		QueueBytes:        128 << 20,
 		SliceBytes:        32 << 10,
-		DraftedBytes:      128 << 10,
+		DraftedBytes:      224 << 10,
 		LentAppends:       256,
 		WholeTxnBytes:     wire.MaxAppendBytes,
 		WideBatches:       2048,

@@ -10,7 +10,8 @@ import (
 // A turn costs some 50 µs however little it has to do, mostly in fetching the replica from whichever core ran the last one. So
 // under load turns come at a steady pace, on one goroutine, and nobody pays to wake that. See journal/decisions/writes/paced-turns.md.
 const (
-	turnPeriod = 250 * time.Microsecond
+	// An append waits for two turns, and an idle one on the same core costs little. See journal/measurements/the-rest-of-the-wait.md.
+	turnPeriod = 125 * time.Microsecond
 	// The load is heavy while appends come more often than this. With fewer, so few are in flight that each pause lowers their rate.
 	heavySpacing = 25 * time.Microsecond
 	loadWindow   = 10 * time.Millisecond
