@@ -53,6 +53,20 @@ func TestAReadDoesNotWaitForAFrameThatCannotCommit(t *testing.T) {
 	}
 }
 
+func TestReadsShareRoundsOnlyBesideManyFrames(t *testing.T) {
+	c := &cluster{t: t}
+	c.run("cluster 5; elect 1; wait 100ms; stall 3 4 5; propose 1; read 1; read 1")
+	if c.machine("1").ticket != 0 {
+		t.Error("a read waits for its round beside one frame")
+	}
+	if c.run("propose 1; propose 1; propose 1; read 1"); c.machine("1").ticket == 0 {
+		t.Error("a read had a round to itself beside four frames")
+	}
+	if c.run("wait 5ms"); c.machine("1").ticket != 0 {
+		t.Error("the read is not ready")
+	}
+}
+
 // 1 has a forgotten peer status late, and next a new one with the number that follows it, which answers a peer status from before the revert.
 func TestANewPulseThatSeemsToFollowAForgottenOneHidesNothing(t *testing.T) {
 	c := &cluster{t: t}
