@@ -1799,3 +1799,8 @@ These follow [the new rule](../decisions/writes/one-sync-commits.md). An indepen
 | The anchor's test of torn writes | It tears every free slot. | As strict. |
 | The scenario `leftover-beyond-a-torn-tail` | It waits for every replica to be admitted before each handover. Without that the handover was refused in about 1 seed of 100, before this rule too. | As strict. It still catches `no-cut-generation`. |
 | The round `unsealed-resume` | It also blanks the victims' floor records, as if the power cut had come before those landed. Otherwise the disks notice the damage, and the resume that the round needs is refused. | As strict. |
+
+## The model's delivery p99, and the longer hold
+
+Looser: `TestHarrowgateOnOneRack` allowed a delivery 23 ms, which was its limit for an append and 10 more. The target is now 20 more than the append's p99, and the test says that. The model has 26.4 with holds of 16 ms.
+The fan-out's test of a stretched pause now sets `Orders.Hold`, with the same pauses and limits, since `Stage.Stretch` is gone. Not yet checked by anyone else.

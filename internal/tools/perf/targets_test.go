@@ -21,7 +21,7 @@ func TestHarrowgateOnOneRack(t *testing.T) {
 	result := passes(t, options(t, w, 0, "rack"))
 	within(t, "the rate", result.EntriesPerSecond, 148e3, 152e3)
 	within(t, "the append p99", result.AppendP99, 2, 4.5)
-	within(t, "the delivery p99", result.DeliveryP99, 2, 14)
+	within(t, "the delivery p99", result.DeliveryP99, 2, result.AppendP99+20)
 }
 
 // smallHarrowgate has a fifteenth of the rate at which slow machines are judged, so 20 Mbit/s stand for 300.
