@@ -1802,5 +1802,5 @@ These follow [the new rule](../decisions/writes/one-sync-commits.md). An indepen
 
 ## The model's delivery p99, and the longer hold
 
-Looser: `TestHarrowgateOnOneRack` allowed a delivery 23 ms, which was its limit for an append and 10 more. The target is now 20 more than the append's p99, and the test says that. The model has 26.4 with holds of 16 ms.
+Looser: `TestHarrowgateOnOneRack` allowed a delivery 14 ms, which was about its limit for an append and 10 more. The target is now 20 more than the append's p99, and the test says that, since reads are held for 16.
 The fan-out's test of a stretched pause now sets `Orders.Hold`, with the same pauses and limits, since `Stage.Stretch` is gone. Not yet checked by anyone else.
