@@ -134,17 +134,17 @@ func (l *leader) readableRound() uint64 {
 }
 
 // wantsRound keeps one round in flight while queries wait, so that a flood of reads shares few rounds.
+//
+// It also spaces them out while frames follow each other closely. A round wakes every replica twice, and a thousand reads a second
+// would take a third of a core from the appends. The turns that those frames bring end the wait, so it needs no timer.
 func (l *leader) wantsRound() bool {
-	return len(l.queries) > 0 && l.queries[len(l.queries)-1].round > l.round && l.confirmedRound() == l.round && !l.letsQueriesGather()
-}
-
-// letsQueriesGather spaces the rounds out while frames follow each other closely. A round wakes every replica twice, and a thousand
-// reads a second would take half a core from the appends. The turns that those frames bring end the wait, so it needs no timer.
-func (l *leader) letsQueriesGather() bool {
 	const busyFrames, roundsPerHeartbeat = 4, 10
+	if len(l.queries) == 0 || l.queries[len(l.queries)-1].round <= l.round || l.confirmedRound() != l.round {
+		return false
+	}
 	frames, _ := l.log.Uncommitted()
 	lastRoundAt := l.heartbeatAt - l.timers.Heartbeat
-	return frames >= busyFrames && l.now < lastRoundAt+l.timers.Heartbeat/roundsPerHeartbeat
+	return frames < busyFrames || l.now >= lastRoundAt+l.timers.Heartbeat/roundsPerHeartbeat
 }
 
 func (l *leader) answerQueries() {
