@@ -103,6 +103,7 @@ func listOnlyTheSoleVoter(w *world, n *node, notices []notice.Notice) {
 			for sole := range voters.All() {
 				n.SetSeeds([]wire.NodeID{sole.Node()})
 			}
+			w.upgrader.beforeStart(n)
 			n.Start()
 		}
 	})

@@ -1804,3 +1804,7 @@ These follow [the new rule](../decisions/writes/one-sync-commits.md). An indepen
 
 Looser: `TestHarrowgateOnOneRack` allowed a delivery 14 ms, which was about its limit for an append and 10 more. The target is now 20 more than the append's p99, and the test says that, since reads are held for 16.
 The fan-out's test of a stretched pause now sets `Orders.Hold`, with the same pauses and limits, since `Stage.Stretch` is gone. Not yet checked by anyone else.
+## The simulator's check of finalizing
+
+It missed one kind of restart, and so failed seed 8531027 for a member that did run the new release. It now sees that restart too, and checks the directory there, so it is as strict.
+[The account](rolling-upgrades-under-test.md#what-was-found). Nobody else has checked this.

@@ -18,6 +18,9 @@ Two writers sent numbered appends by HTTP to any node, and repeated each until i
 
 Each fix has a test. So has the earlier one, for the release of a member that stops just as the upgrade is finalized.
 
+The simulator's seed 8531027 said that a member had never run the new release, and was a false alarm. Its trace shows that member announcing the new one 0.1 s before the finalizing.
+The operator's restart of a sole voter's learner went past the place where the check notes starts, and also reads the directory as the old release would. It no longer does.
+
 ## What held
 
 | tried | runs |
