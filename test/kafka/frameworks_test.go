@@ -20,6 +20,9 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"tideline/client"
+	"tideline/internal/core/wire"
+	"tideline/internal/server/config"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
 )
@@ -119,7 +122,21 @@ func (s *site) followerOf(topic string) (soFar func() []*kgo.Record) {
 	}
 }
 
-func TestClientStreamsRestoresOnAnotherWorker(t *testing.T) { countWindows(newSite(startCluster(t))) }
+// The archive is bounded, and has given up the segments that the changelog was written to.
+func TestClientStreamsRestoresOnAnotherWorker(t *testing.T) {
+	countWindows(newSite(startCluster(t, func(settings *config.Config) { settings.RetainMB, settings.ArchiveRetainMB = 4, 16 })))
+}
+
+// turnOver appends until the archive's retention has deleted all of the log so far.
+func (s *site) turnOver() {
+	status := func() *wire.Status { return localtest.Get(s.leader().Status(s.ctx))(s.t) }
+	if s.Cluster == nil || s.Nodes()[0].Config.ArchiveRetainMB == 0 {
+		return
+	}
+	for end := status().Commit.Segment(); status().Archive.Deleted <= end; time.Sleep(20 * time.Millisecond) {
+		localtest.Get(s.native.Append(s.ctx, client.Record{Stream: "a/filler", Value: make([]byte, 512<<10)}))(s.t)
+	}
+}
 
 func countWindows(s *site) {
 	const changelog = "counter-minutes-changelog"
@@ -161,6 +178,7 @@ func countWindows(s *site) {
 	s.killLeader()
 	awaitCounts()
 	s.await("the changelog is compacted", func() bool { return s.Cluster == nil || s.partition(changelog, 0)[0].Offset > 0 })
+	s.turnOver()
 	click()
 	killFirst()
 	worker()
