@@ -37,8 +37,8 @@ const (
 	// One job reads about stepPacks' worth of the log.
 	stepPacks = 16
 	// A pass has up to windowPacks on their way to being committed.
-	// So many need no rest.
-	windowPacks, usualPacks = 32, 8
+	// So many need no rest, up to about the reference load's rate.
+	windowPacks, usualPacks, usualBytesPerSecond = 32, 8, 160 << 20
 	// Where only the archive has a stream, a job reads archiveSteps times as much. That many packs may then wait while the next job reads.
 	archiveSteps = 8
 )

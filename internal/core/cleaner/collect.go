@@ -38,6 +38,14 @@ func (f *fate) compactedTo() wire.Offset {
 	return f.base.Tree.End.Offset
 }
 
+// judgedTo is how far compaction may have taken entries. The base has all beyond that which are live.
+func (f *fate) judgedTo() wire.Offset {
+	if f.base == nil {
+		return 0
+	}
+	return f.base.CleanOffset
+}
+
 // needsBlock reports whether any walk can come to a block of the stream's index that ends at an offset.
 func (f *fate) needsBlock(end wire.Offset) bool { return end > max(f.start, f.compactedTo()) }
 
@@ -57,7 +65,7 @@ type collector struct {
 	at      wire.Position // The next frame to copy.
 	ahead   []wire.Frame  // Those from there on that have been read.
 	end     index.Place   // Of what has been written.
-	finders map[string]*packs.Finder
+	finders map[string]*baseFinder
 
 	// The old base's packs lie up to baseEnd, and the next from packAt on.
 	packAt, baseEnd wire.Position
@@ -82,7 +90,7 @@ func (c *collector) prepare(cleaner *Cleaner) bool {
 func (c *collector) step(reader *store.Reader) error {
 	const mostHeldItems = 1 << 19
 	if len(c.finders)*packs.ItemsPerPack > mostHeldItems || c.finders == nil {
-		c.finders = make(map[string]*packs.Finder)
+		c.finders = make(map[string]*baseFinder)
 	}
 	switch c.memo.beginStep(reader, c.at); {
 	case c.relisting != nil:
@@ -224,7 +232,7 @@ func (c *collector) write(source index.Source, pieces []piece) (err error) {
 	for _, one := range pieces {
 		switch fate := c.fates.of(one.Stream); {
 		case one.IsBlock() && !fate.needsBlock(one.End.Offset):
-		case one.IsGap() || one.IsBlock() || !fate.touch(one.Item) && one.FirstOffset >= fate.compactedTo():
+		case one.IsGap() || one.IsBlock() || !fate.touch(one.Item) && one.FirstOffset >= fate.judgedTo():
 			kept = append(kept, one)
 		case fate.causeOf(one.FirstOffset, one.End.Offset) != wire.Live:
 			kept = append(kept, piece{Item: one.Removed(wire.CauseTrimmed)})
@@ -240,12 +248,21 @@ func (c *collector) write(source index.Source, pieces []piece) (err error) {
 	return nil
 }
 
+// baseFinder has read the directories of a stream's base ahead, up to an index.
+type baseFinder struct {
+	packs.Finder
+	scoutedTo wire.Index
+}
+
 // sift appends what is left of a batch. Beneath its stream's base, that is what the base has.
 func (c *collector) sift(source index.Source, kept []piece, batch piece, fate *fate) ([]piece, error) {
 	finder := c.finders[batch.Stream]
 	if finder == nil && fate.base != nil {
-		finder = &packs.Finder{Base: fate.base.Tree}
+		finder = &baseFinder{Finder: packs.Finder{Base: fate.base.Tree}}
 		c.finders[batch.Stream] = finder
+	}
+	if batch.FirstOffset < fate.judgedTo() && batch.First >= finder.scoutedTo && fate.base.Oldest.Segment() < c.memo.First {
+		finder.scoutedTo = c.memo.scout(&packs.View{Base: fate.base.Tree}, batch.First, fate.base.CleanIndex, 0)
 	}
 	var inBase packs.Item
 	var trouble error
@@ -253,7 +270,7 @@ func (c *collector) sift(source index.Source, kept []piece, batch piece, fate *f
 		if fate.causeAt(offset) != wire.Live {
 			return wire.CauseTrimmed
 		}
-		if offset >= fate.compactedTo() {
+		if offset >= fate.judgedTo() {
 			return wire.Live
 		}
 		if offset >= inBase.End.Offset && trouble == nil {

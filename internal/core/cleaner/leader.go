@@ -21,11 +21,11 @@ type leading struct {
 	reported         wire.CollectionStatus
 	reportedAt       time.Duration
 
-	collection, compaction lane
-	inFlight               []wire.Position // Where those packs' frames end.
-	restUntil, appendedAt  time.Duration
-	entries                wire.Index
-	cover                  cover
+	collection, compaction            lane
+	inFlight                          []wire.Position // Where those packs' frames end.
+	restUntil, usualUntil, appendedAt time.Duration
+	entries                           wire.Index
+	cover                             cover
 }
 
 func (l *leading) laneOf(pack *wire.Pack) *lane {
@@ -119,7 +119,8 @@ func (c *Cleaner) isResting(now time.Duration, pack *wire.Pack) bool {
 		l.inFlight = l.inFlight[1:]
 	}
 	grown := c.Node.Log().Last().End - max(l.collection.proposedTo, l.compaction.proposedTo)
-	return now < l.restUntil && now-l.appendedAt < c.config.period() && len(l.inFlight) >= usualPacks && grown < 2*wire.Position(len(pack.Data))
+	return now < l.restUntil && now-l.appendedAt < c.config.period() &&
+		(len(l.inFlight) >= usualPacks || now < l.usualUntil) && grown < 2*wire.Position(len(pack.Data))
 }
 
 // Propose has the next pack proposed in a frame of its own, if there is one that is still right. It reports whether there was.
@@ -149,7 +150,9 @@ func (c *Cleaner) Propose(now time.Duration, planner *state.Planner, propose fun
 	lane.noteProposed(&pack, c.Node.Log().Last().End)
 	l.inFlight = append(l.inFlight, lane.proposedTo)
 	rest := c.RestAfter(len(pack.Data))
-	l.restUntil = min(max(l.restUntil, now-rest), now) + rest
+	usualRest := time.Duration(len(pack.Data)) * time.Second / usualBytesPerSecond
+	l.restUntil, l.usualUntil = min(max(l.restUntil, now-rest), now)+rest, max(l.usualUntil, now-usualPacks*usualRest)+usualRest
+	l.usualUntil = min(l.usualUntil, l.restUntil)
 	c.wakeBy(l.restUntil)
 	return true
 }

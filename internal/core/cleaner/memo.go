@@ -92,7 +92,8 @@ func (m *memo) beginStep(reader *store.Reader, from wire.Position) {
 }
 
 // scout reads together the blocks and the directories that a walk of a view needs for so many bytes between two indexes. It is only a hint.
-func (m *memo) scout(view *packs.View, after, by wire.Index, bytes int) {
+// It returns where the last of those directories ends.
+func (m *memo) scout(view *packs.View, after, by wire.Index, bytes int) (reached wire.Index) {
 	const mostRounds, packsAhead = 32, 2 * archiveSteps * stepPacks
 	tree, wanted := view.Tree, func(first index.Pointer) int { return 2 * bytes / int(max(first.Length, leastItemBytes)) }
 	isInPacks := after < max(view.Base.End.Index, view.Whole.End.Index)
@@ -104,7 +105,7 @@ func (m *memo) scout(view *packs.View, after, by wire.Index, bytes int) {
 	prefetch := index.Prefetch{Memo: m, From: after, Until: by, Floor: view.Moved, Batches: wanted}
 	for range mostRounds {
 		if hasRead, err := prefetch.Step([]index.Tree{tree}); err != nil {
-			return
+			return after
 		} else if !hasRead {
 			break
 		}
@@ -115,10 +116,11 @@ func (m *memo) scout(view *packs.View, after, by wire.Index, bytes int) {
 			Source: m, Floor: view.Moved, Gone: func() error { return nil }, Wanted: func(end index.Place) bool { return end.Index > after },
 			Visit: func(pack index.Pointer) bool {
 				pack.Count = 0 // See packs.ReadDirectory.
-				directories = append(directories, pack)
+				directories, reached = append(directories, pack), pack.End.Index
 				return len(directories) < packsAhead && pack.End.Index < by
 			},
 		})
 		_, _ = m.Fetch(directories, index.IsBlock)
 	}
+	return reached
 }
