@@ -53,7 +53,7 @@ func quorumValue[T ~uint64 | ~int64](l *leader, value func(*progress) T) T {
 }
 
 // reachedBy is the greatest value that so many seats have reached, among those that count.
-func reachedBy[T ~uint64 | ~int64](l *leader, seats int, value func(*progress) T) T {
+func reachedBy[T ~uint64 | ~int64](l *leader, count int, value func(*progress) T) T {
 	var buffer [wire.MaxMembers]T
 	values := buffer[:0]
 	for _, seat := range l.log.seats {
@@ -68,5 +68,5 @@ func reachedBy[T ~uint64 | ~int64](l *leader, seats int, value func(*progress) T
 		values = append(values, reached)
 	}
 	slices.Sort(values)
-	return values[len(values)-seats]
+	return values[len(values)-count]
 }

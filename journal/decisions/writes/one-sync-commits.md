@@ -113,7 +113,7 @@ The health checks still take a disk's time to be a flush and a seal, since votes
 | Planted bugs | The simulator catches eleven new ones, each within a few seeds. |
 | The rounds of power loss on real processes | They hold, with a new one in which the last entry has no anchor. |
 | An independent test on real processes | It broke the first version (below). Its eight cases pass now, and [37 rounds under load](../../reviews/one-sync-commits-under-test.md) lost nothing. It left N70 and N71. |
-| Fresh seeds | 19,200 on the first version, 11,900 with single floor records, and over 2,000 on the code as it is. Most were with mistakes or the default mix. |
+| Fresh seeds | 19,200 on the first version, 11,900 with single floor records, and 8,500 on the code as it is. Most were with mistakes or the default mix. |
 
 The share of runs with an excused loss did not move: 36 of 1,500 with mistakes, against 35 for the same seeds before. These seeds failed, and none by this rule. Their numbers mean nothing once the plans change.
 
@@ -122,7 +122,9 @@ The share of runs with an excused loss did not move: 36 of 1,500 with mistakes, 
 | 8603170, with mistakes | A run was reverted while it was unproven, became Lost, and was rebuilt and admitted. The check wanted it to stop. |
 | 3, with mistakes | A leader refused an append, was reverted with no sign, and saved it. That is a known issue. |
 | 8641349, with mistakes | A leader that was reverted with no sign gave a stale read, confirmed by an heir that had never had the later frames. The excuse for that case knows only proven followers, and was left so. |
-| 8649214, with mistakes | A file of rows was adopted with two copies, just after the operator had retired the twin machine of a third voter. Not traced further. |
+| 8667076, with mistakes | A follower that was reverted with no sign forgot its vote, and confirmed a deposed leader's stale read. The excuse knows only reverted leaders, and was left so. |
+| 8649214 and 8667278, with mistakes | A file of rows was adopted on too few disks, just after a voter's twin had been retired, or a voter reverted. Not traced further. |
+| 8660354, with mistakes | The cluster waited since a lost disk alone had the last frames. With uneven settings the simulated operator did not resume. |
 | 8531027 | An upgrade was finalized though member 2 had never run the new release, beside a sole voter. Not traced further. |
 
 ## Wrong guesses
