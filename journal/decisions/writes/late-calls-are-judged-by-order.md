@@ -108,3 +108,8 @@ None of these was built. The first change has a price: if a creation and a delet
 
 Kafka's protocol cannot show that a call which nobody repeats or contradicts was given up, so it can still take effect late, as in Kafka. That is why `broker/neglect.go` stays for deletions of topics and records, and only for those.
 One timer decides only how cautious to be: a request that the kernel says lay unread for over 250 ms takes the arrival of the one before it.
+
+## A leader that began from a snapshot
+
+A fresh Kafka seed found a deleted group's offset back in place. A commit was held up across the deletion, and a replica that had joined by a snapshot meanwhile was elected. For the lesser rivals the horizon was
+compared with the frame at which the call arrived, even where the rivals themselves count from the connection's start. Now both use the same frame. It costs a client that repeats its calls one reconnection.

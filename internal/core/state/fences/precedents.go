@@ -66,7 +66,7 @@ func (p *Precedents) hasAny(undone rivals, origin *wire.CallOrigin) bool {
 	if origin.Repeats {
 		since = origin.Proven
 	}
-	return len(undone.slight) > 0 && (p.Horizon.Compare(origin.Arrived) > 0 || p.hasAnySince(undone.slight, origin.Connection, since))
+	return len(undone.slight) > 0 && (p.Horizon.Compare(since) > 0 || p.hasAnySince(undone.slight, origin.Connection, since))
 }
 
 // hasAnySince reports whether another connection's call, under any of the keys, came after a frame.
