@@ -34,10 +34,13 @@ The operator's restart of a sole voter's learner went past the place where the c
 | The last stop with security, an archive and retention: users, topics, compaction, a trim, an erasure, closed and deleted streams, named IDs, a cursor, a group, and committed, aborted and open transactions. A minority went first and back. All read the same at each step, and the open transaction committed afterwards. | 2, one by SIGKILL |
 | The last stop with 1, 2, 2 of 3 and 3 of 5 voters, new addresses, founders that never ran, an emptied replica, and two of five that went back under load with no file changed | 1 each |
 | `inspect`, `drop-mark`, `mark-archive`, `found` and both rehearsals by the new program on 122d1224's files, which then started | 2 |
+| librdkafka's transactions and a group, through forward, back, forward and finalizing. All 10,672 committed records were read once, and none of 3,552 aborted ones. | 2, one by SIGKILL |
+| Every replica of a mixed cluster killed without its memory mark, and started with one program | 2 |
 
-The races had 25,998 acknowledged appends. An empty directory on which the new program has started is refused by 122d1224, and must be emptied again.
+After [one-sync commits](../decisions/writes/one-sync-commits.md), these were run again and held: six more races, `tideline restart`, the last stop with security and with each number of voters, the minority, and the offline commands.
+The races in the table had 25,998 acknowledged appends. An empty directory on which the new program has started is refused by 122d1224, and must be emptied again.
 
 ## Not tried
 
-The pause. A bucket, edges, Kubernetes and the packages. Power cuts and full disks during a roll or the conversion. Kafka's clients under load during a roll. `mend`.
+The pause. A bucket, edges, Kubernetes and the packages. Lost writes and full disks during a roll or the conversion. Java's clients. `mend`.
 Two releases that differ in more than one command and one field, and a cluster that skips a release.
