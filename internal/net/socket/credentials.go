@@ -61,7 +61,8 @@ func (c Credentials) Over(dial Dialer) Dialer {
 		if settings.ServerName == "" {
 			settings.ServerName, _, _ = net.SplitHostPort(address)
 		}
-		if settings.ClientSessionCache == nil { // To resume spares the node a signature, and the client two checks of one.
+		// To resume spares the node a signature, and the client two checks of one. But it would pass over the program's own check.
+		if settings.ClientSessionCache == nil && settings.VerifyPeerCertificate == nil {
 			settings.ClientSessionCache = sessionsAt{sessions, address}
 		}
 		settings.DynamicRecordSizingDisabled = true // A message is of no use until all of it has arrived.

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"io"
 	"math/big"
 	"net"
@@ -122,6 +123,19 @@ func TestAClientResumesItsSessionAtEachNodeOfAHost(t *testing.T) {
 		if resumed := visit(t, dial, listener); resumed != (i >= 2) {
 			t.Errorf("visit %d resumed: %v", i, resumed)
 		}
+	}
+}
+
+// That is how a program pins a certificate, or follows a list of revoked ones or a replaced authority.
+func TestAClientsOwnCheckOfCertificatesJudgesEveryConnection(t *testing.T) {
+	listener, credentials := startTLS(t, func() {})
+	var verdict error
+	credentials.TLS.VerifyPeerCertificate = func([][]byte, [][]*x509.Certificate) error { return verdict }
+	dial := credentials.Over(DialTCP)
+	visit(t, dial, listener)
+	verdict = errors.New("revoked")
+	if _, err := dial(t.Context(), listener.Addr().String()); !errors.Is(err, verdict) {
+		t.Errorf("a dial to a node whose certificate is no longer trusted gave %v", err)
 	}
 }
 
