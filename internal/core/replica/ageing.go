@@ -19,6 +19,10 @@ type ageing struct {
 // ageingFrames is how many frames of its own it takes to wait for a row.
 const ageingFrames = 32
 
+// mostOverdue bounds a silence, in the pauses between those frames. In a longer one the leader could not write, as on full disks, so
+// the owners of rows may have been trying all along.
+const mostOverdue = 4
+
 // silence is nil unless the next frame should have one. It also reports whether that is worth a frame.
 func (a *ageing) silence(r *router, hasRoom bool) (command *wire.Silence, isDue bool) {
 	if end := r.node.Log().Last(); end != a.end || r.drafter.round != nil {
@@ -28,7 +32,8 @@ func (a *ageing) silence(r *router, hasRoom bool) (command *wire.Silence, isDue 
 	if silent < logclock.LongestTick*time.Millisecond || r.state.IsLent() || !r.writes.planner.Shelf().NeedsTime() || !hasRoom || !r.store.HasRoom(a.end.End) {
 		return nil, false
 	}
-	return &wire.Silence{Millis: silent.Milliseconds()}, silent >= r.config.Timing.ClientIdle/state.PressedIdleDivisor/ageingFrames
+	pause := r.config.Timing.ClientIdle / state.PressedIdleDivisor / ageingFrames
+	return &wire.Silence{Millis: min(silent, mostOverdue*pause).Milliseconds()}, silent >= pause
 }
 
 // addSilence makes no frame of a round that has only refusals, unless that is due.

@@ -47,6 +47,29 @@ func TestAQuietLogAgesInFewFrames(t *testing.T) {
 	}
 }
 
+// An ID whose writes were refused all along has not been idle.
+func TestTheTimeOfFullDisksExpiresNoID(t *testing.T) {
+	t.Parallel()
+	const pressedIdle = time.Minute
+	c := newCrampedWith(t, func(config *replica.Config) {
+		config.Quotas.Default.ClientIDs, config.Timing.ClientIdle = 1, state.PressedIdleDivisor*pressedIdle
+	})
+	open := func() wire.Code { return c.try(&wire.ClientRequest{Action: wire.OpenID}) }
+	if first, second := open(), open(); first != wire.OK || second != wire.OverQuota {
+		t.Fatalf("asking for two IDs gave %v and %v", first, second)
+	}
+	c.fill(0, 1, 2)
+	c.untilRefused(func() wire.Code { return c.append(0) })
+	check(t, c.Wait(2*pressedIdle))
+	for _, directory := range c.disks {
+		directory.Capacity *= 2
+	}
+	check(t, c.Wait(10*time.Second))
+	if code := open(); code != wire.OverQuota {
+		t.Errorf("the first ID has made way for another, which got %v", code)
+	}
+}
+
 // newOverItsQuotaOfIDs has just refused one.
 func newOverItsQuotaOfIDs(t *testing.T, pressedIdle time.Duration) (*lockstep.Cluster, func(wait time.Duration, want wire.Code)) {
 	const quota = 3

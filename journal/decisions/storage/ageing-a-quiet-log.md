@@ -12,4 +12,4 @@ Rows expire by the log's own age, which a frame advances by at most 100 ms, sinc
 | **That, and any other frame carries its own silence** | No row ages by more than it has been idle. |
 
 The state believes the lesser of the leader's steady clock and the gap between the two dates, so neither can make the age leap by itself. The simulator's ledger counts the same.
-`TestAQuietLogAgesInFewFrames` has both kinds of log. The cost is one command, `Silence`, and only while somebody waits.
+`TestAQuietLogAgesInFewFrames` has both kinds of log. A silence counts for at most 42 s, since [a longer one is an outage](../../reviews/full-disks-under-test.md#what-was-found). The cost is one command, `Silence`, and only while somebody waits.
