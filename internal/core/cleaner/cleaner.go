@@ -69,6 +69,7 @@ type Disk interface {
 	Review(*store.Reader)
 	IsFilling() bool
 	ClearToDelete(before wire.Segment) bool
+	FurthestCut() (before wire.Segment, isFinal bool)
 }
 
 // Parts are the other parts of the replica.

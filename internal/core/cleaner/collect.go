@@ -31,6 +31,16 @@ func (f *fates) of(stream string) fate {
 	return fate{removals: removals{start: f.starts[stream]}}
 }
 
+// addErasures is also for a collection whose cut is too short to carry them out, since that may have to make the room for one that does.
+func (f *fates) addErasures(erasures []wire.Erase) {
+	byStream := packs.ByStream(erasures)
+	for _, one := range erasures {
+		fate := f.of(one.Stream)
+		fate.start, fate.erased = max(fate.start, one.Start), byStream[one.Stream]
+		f.special[one.Stream] = fate
+	}
+}
+
 func (f *fate) compactedTo() wire.Offset {
 	if f.base == nil {
 		return 0

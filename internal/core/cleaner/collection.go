@@ -108,6 +108,7 @@ func (k *collection) gatherFates(c *Cleaner, cut wire.Position) bool {
 		switch {
 		case !found && c.hasStartsSince(k.fatesAt):
 			k.fates.starts, c.starts.found = c.starts.found, nil
+			k.fates.addErasures(c.State.Cleaning.Erasures.Pending)
 			return true
 		case !found:
 			return false
@@ -219,14 +220,6 @@ func (c *Cleaner) pastLosses(cut wire.Segment) wire.Segment {
 }
 
 func (k *collection) copy(c *Cleaner) {
-	erasures := c.State.Cleaning.Erasures.UpTo(k.pass.head.Erasures)
-	byStream := packs.ByStream(erasures)
-	for _, one := range erasures {
-		fate := k.fates.of(one.Stream)
-		fate.start = max(fate.start, one.Start)
-		fate.erased = byStream[one.Stream]
-		k.fates.special[one.Stream] = fate
-	}
 	job := &collector{view: c.State.View(""), fates: k.fates, writer: &k.pass.writer, cut: k.pass.head.Began, at: c.State.Deleted.Start()}
 	job.baseCut, job.baseEnd = c.State.Cleaning.Whole.Began, c.State.Cleaning.Whole.Tree.LastAt()
 	job.packAt = job.baseCut

@@ -131,6 +131,7 @@ func (c *Cleaner) Propose(now time.Duration, planner *state.Planner, propose fun
 	}
 	pack, cleaning, l, lane := *next, &c.State.Cleaning, c.leading, c.leading.laneOf(next)
 	fitsAFrame := c.WantedRoom() <= wire.MaxFrameBytes // Sealing a larger one would stop every leader in turn.
+	c.shortenCut(&pack)
 	if lane.take(); !fitsAFrame || !c.admits(&pack, planner) {
 		return false
 	}

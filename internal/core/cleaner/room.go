@@ -48,6 +48,16 @@ func (c *Cleaner) mayUseLastRoom(pack *wire.Pack) bool {
 	return pack.Stream != "" || pack.Number > 0 || !c.config.HasArchive || !c.Node.Space.IsExhausted() || c.Disk.ClearToDelete(pack.Began.Segment())
 }
 
+// shortenCut has a collection that begins in the last segment free what the archive's last restore point allows.
+func (c *Cleaner) shortenCut(pack *wire.Pack) {
+	if pack.Stream != "" || pack.Number > 0 || pack.Erasures > c.State.Cleaning.Erasures.Collected {
+		return
+	}
+	if cut, isFinal := c.Disk.FurthestCut(); isFinal && cut > c.State.Deleted && c.pastLosses(cut) == cut {
+		pack.Began = min(pack.Began, cut.Start())
+	}
+}
+
 // reserveForPacks does not count on the open segment if it may have to be sealed.
 func (c *Cleaner) reserveForPacks() int64 {
 	reserve := c.Node.Space.Reserve(raft.ForCollections)
@@ -132,8 +142,11 @@ func (k *collection) isStarved(c *Cleaner) bool {
 // giveUp makes way for a new sampling. The pass would go on copying what has been removed since it began.
 func (k *collection) giveUp(c *Cleaner) {
 	c.complain(awaitsRoom, "a collection has run out of room on the disks, and begins again once its copy would fit: delete a topic, or add room")
-	if k.fitsReserve {
+	next := collection{sampleAt: k.sampleAt}
+	if k.pass.head.Number == 0 { // It has used no room, and may only have waited for the archive.
+		next.resumeAt = c.now + c.config.Pause/4
+	} else if k.fitsReserve {
 		c.outgrewAt = c.State.Cleaning.LastRemoval
 	}
-	*k = collection{sampleAt: k.sampleAt}
+	*k = next
 }

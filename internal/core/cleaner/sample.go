@@ -162,8 +162,8 @@ func (s *sampling) weighBase(source index.Source) error {
 			return err
 		}
 		for _, item := range items {
-			// What outlived one compaction is likely to outlive the next, so only trims count here.
-			if item.End.Offset <= s.fates.of(item.Stream).start {
+			// What outlived one compaction is likely to outlive the next, so only trims and erasures count here.
+			if fate := s.fates.of(item.Stream); fate.causeOf(item.FirstOffset, item.End.Offset) != wire.Live {
 				seen.dead += int64(item.Length)
 			} else {
 				seen.live += int64(item.Length)

@@ -239,3 +239,117 @@ func TestAUserWhoHasWrittenItsShareMayDeleteIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnErasureFreesDisksThatAreWhollyFull(t *testing.T) {
+	t.Parallel()
+	for _, archive := range []*disk.Archive{nil, disk.NewArchive(1)} {
+		c := newSampled(t, 60, archive)
+		c.appendBatches(170, "s")
+		c.fillUp()
+		c.do(t, &wire.TopicRequest{Action: wire.EraseStream, Name: "s", Ranges: wire.OffsetRanges{{From: 1, Until: 170}}})
+		c.expectRoomSoon(1)
+		if erasures := c.Members[0].Status().Erasures; erasures.Collected != 1 {
+			t.Errorf("the erasure has not used the room that it made: %+v", erasures)
+		}
+	}
+}
+
+// The log lives on reused files, and the state has grown by far less than its files have to spare.
+func TestARestartDoesNotMakeADiskFull(t *testing.T) {
+	t.Parallel()
+	c := newSampled(t, 60, disk.NewArchive(1))
+	c.retain(4, false, 0, 1, 2)
+	c.restart(0, 1, 2)
+	c.appendBatches(170, "s")
+	for i := range 200 {
+		c.do(t, lockstep.Append("", 0, fmt.Sprintf("%0200d", i), nil))
+	}
+	for _, disk := range c.disks {
+		disk.Capacity = disk.Used()
+	}
+	c.restart(0, 1, 2)
+	check(t, c.Wait(5*time.Second))
+	for i := range 170 {
+		if check(t, c.Wait(100*time.Millisecond)); c.codeOf(lockstep.Append("", 0, "s", make([]byte, sampledBatch))) != wire.OK {
+			t.Fatalf("append %d was refused", i)
+		}
+	}
+}
+
+// Each deletion that is sent alone takes a block, and frees nothing here.
+func TestManySmallDeletionsLeaveRoomForALargeOne(t *testing.T) {
+	t.Parallel()
+	const small = 2 * sampledSegment / wire.BlockBytes
+	bug, c := knownbug.Expect(t, "room-3"), newUnarchived(t, 60)
+	c.appendBatches(170, "s")
+	for i := range small {
+		c.do(t, lockstep.Append("", 0, fmt.Sprint("small-", i), nil))
+	}
+	c.fillUp()
+	for i := range small {
+		c.codeOf(&wire.TopicRequest{Action: wire.DeleteTopic, Name: fmt.Sprint("small-", i)})
+	}
+	if code := c.codeOf(&wire.TopicRequest{Action: wire.DeleteTopic, Name: "s"}); code != wire.OK {
+		bug.Errorf("the deletion that would free the disks got %v", code)
+	}
+}
+
+// The first leader gives up the open segment for a restore point, and the last cannot be sealed for another.
+func TestANewLeaderGoesOnFreeingFullDisksThatHaveAnArchive(t *testing.T) {
+	t.Parallel()
+	for _, kept := range []int{0, 3} { // Those are still being copied when it comes.
+		c := newSampled(t, 60, disk.NewArchive(1))
+		c.appendBatches(kept, "kept")
+		c.appendBatches(170, "s")
+		c.fillUp()
+		c.do(t, &wire.TopicRequest{Action: wire.DeleteTopic, Name: "s"})
+		open := c.Members[0].Status().Commit.Segment()
+		for c.Members[0].Status().Commit <= (open+1).Start()+wire.Position(kept*sampledBatch/2) {
+			check(t, c.Wait(time.Millisecond))
+		}
+		c.restart(0, 1, 2)
+		c.expectRoomSoon(1 + kept)
+	}
+}
+
+func TestFullDisksAreFreedOnceTheArchiveIsBack(t *testing.T) {
+	t.Parallel()
+	archive := disk.NewArchive(1)
+	c := newSampled(t, 60, archive)
+	c.appendBatches(170, "s")
+	c.fillUp()
+	archive.Before = func(disk.Operation) error { return disk.ErrDevice }
+	c.do(t, &wire.TopicRequest{Action: wire.DeleteTopic, Name: "s"})
+	check(t, c.Wait(30*time.Second))
+	archive.Before = nil
+	c.expectRoomSoon(1)
+}
+
+// newInLastSegment has an archive, full disks, and so many batches of a topic that it has just deleted.
+func newInLastSegment(t *testing.T, batches int) *trio {
+	c := newSampled(t, 60, disk.NewArchive(1))
+	c.appendBatches(batches, "s")
+	for range 600 {
+		c.do(t, lockstep.Append("", 0, "trimmed", nil))
+	}
+	c.fillUp()
+	for before := wire.Offset(1); c.codeOf(&wire.TopicRequest{Action: wire.TrimStream, Name: "trimmed", Before: before}) == wire.OK; before++ {
+	}
+	c.do(t, &wire.TopicRequest{Action: wire.DeleteTopic, Name: "s"})
+	return c
+}
+
+func TestADeletionFreesFullDisksThoughTrimsHaveReachedTheLastSegment(t *testing.T) {
+	t.Parallel()
+	newInLastSegment(t, 340).expectRoomSoon(1)
+}
+
+// The archive's only state came with the first segment.
+func TestADeletionFreesAShortLogThatHasReachedItsLastSegment(t *testing.T) {
+	t.Parallel()
+	bug, c := knownbug.Expect(t, "room-4"), newInLastSegment(t, 100)
+	check(t, c.Wait(time.Minute))
+	if code := c.codeOf(lockstep.Append("", 0, "after", nil)); code != wire.OK {
+		bug.Errorf("a minute later an append got %v", code)
+	}
+}

@@ -12,7 +12,7 @@ had dropped theirs. But a restore replays from the latest state, so it stopped a
 | **A deletion waits for a restore point beyond it** | The archive must have a state that lists those segments as archived, and every segment up to that state. The purge already waited in just that way, so both now share it. |
 
 A collection deletes segments too, and had the same gap, so its last pack waits likewise. That costs it one state and one early seal. The leader notes each restore point as it comes, so on a busy log,
-which has one every 16 segments, retention of any usual length waits for nothing. A quiet log is given one after ten minutes, and keeps its entries that much longer. A new leader begins with none.
+which has one every 16 segments, retention of any usual length waits for nothing. A quiet log is given one after ten minutes, and keeps its entries that much longer. A new leader begins with none, but on full disks it [reads the last one back](../../reviews/full-disks-under-test.md#a-restore-point-in-the-last-segment).
 
 ## A false alarm after a purge
 

@@ -42,9 +42,6 @@ func (e *Erasures) Add(erase wire.Erase) {
 	e.Pending = append(slices.Clip(e.Pending), erase)
 }
 
-// UpTo is the pending erasures up to a number.
-func (e *Erasures) UpTo(count uint64) []wire.Erase { return e.Pending[:count-e.Erased] }
-
 // Finish applies an Erased.
 func (e *Erasures) Finish(count uint64) {
 	if count > e.Erased {

@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -133,8 +134,8 @@ func (u *Upkeep) reserveCheckpoint() {
 	k, current := &u.checkpoints, u.Store.Manifest().Checkpoint
 	stateBytes := max(u.State.SnapshotBytes(), int(current.Length))
 	k.noteGrowth(u.now, stateBytes, current)
-	growth := reserveFor(stateBytes)
-	if u.config.Node.IsGateway() || stateBytes+growth/2 <= k.reserved {
+	needed, wanted := stateBytes+reserveFor(stateBytes)/2, stateBytes+reserveFor(stateBytes)
+	if u.config.Node.IsGateway() || needed <= k.reserved {
 		u.Store.LacksRoom(false)
 		return
 	}
@@ -143,14 +144,18 @@ func (u *Upkeep) reserveCheckpoint() {
 	}
 	k.writing = true // A failed allocation cuts the file back, so nothing else may write to it meanwhile.
 	store.Start(u.Jobs, store.JobPrepare, func(devices store.Devices) (int, error) {
-		return stateBytes + growth, current.ReserveFiles(devices.Disk, stateBytes+growth)
+		if err := current.ReserveFiles(devices.Disk, wanted); !errors.Is(err, store.ErrNoSpace) {
+			return wanted, err
+		}
+		return needed, current.ReserveFiles(devices.Disk, needed) // An earlier run may have reserved that much.
 	}, func(size int, err error) {
 		if k.writing = false; u.Store.Check(err) {
 			k.reserved = size
-			return
 		}
-		k.reserveAt = u.now + u.config.Retry
-		u.Store.LacksRoom(true)
+		if k.reserved < wanted {
+			k.reserveAt = u.now + u.config.Retry
+		}
+		u.Store.LacksRoom(err != nil)
 	})
 }
 

@@ -29,6 +29,7 @@ type expiry struct {
 	wait       string // What the operator's rule last complained of, unless that is over.
 
 	clearance    clearance
+	lastPoint    lastPoint
 	purge        purge
 	purgedBefore wire.Segment
 	spared       wire.Segment // By the last purge. See sparedBefore.
@@ -78,7 +79,7 @@ func (u *Upkeep) leadsExpiry() bool {
 	e := &u.expiry
 	if u.Node.Accepting() && e.term != u.Node.Term() {
 		e.term, e.requests, e.proposed, e.purge, e.purgedBefore = u.Node.Term(), nil, u.State.ArchiveTerms, purge{}, 0
-		e.failure, e.wait = "", ""
+		e.failure, e.wait, e.lastPoint.state = "", "", wire.ArchivedState{}
 		e.clearance = clearance{next: u.State.Deleted} // Each deletion had its restore point.
 		e.clearance.advance(u)
 	}

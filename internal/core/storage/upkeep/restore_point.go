@@ -1,8 +1,11 @@
 package upkeep
 
 import (
+	"math"
 	"time"
 
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 )
 
@@ -22,7 +25,7 @@ func (r *restorePoint) advance(u *Upkeep) bool {
 	if latest := u.State.Scrub.State.End; r.stateEnd == 0 && latest >= r.at {
 		r.stateEnd = latest
 	}
-	if r.stateEnd == 0 && u.now >= r.dueAt {
+	if r.stateEnd == 0 && u.now >= r.dueAt && !cannotSeal(u) { // The record of a later state would hide the one that may yet serve.
 		u.scrubber.WantState(r.at)
 	}
 	return r.stateEnd != 0 && r.stateEnd <= u.State.Archived.Start()
@@ -67,7 +70,55 @@ func (c *clearance) allow(u *Upkeep, before wire.Segment, wait time.Duration) wi
 
 // ClearToDelete reports whether the leader may delete the archived segments before one. If not, it has that made possible at once.
 func (u *Upkeep) ClearToDelete(before wire.Segment) bool {
-	return u.leadsExpiry() && u.expiry.clearance.allow(u, before, 0) == before
+	if !u.leadsExpiry() {
+		return false
+	}
+	isClear := u.expiry.clearance.allow(u, before, 0) == before
+	if !isClear && cannotSeal(u) {
+		u.expiry.lastPoint.recall(u)
+	}
+	return isClear
+}
+
+// cannotSeal reports whether the log has reached the last segment of full disks. There can be no new restore point until that changes.
+func cannotSeal(u *Upkeep) bool { return u.Node.Space.IsExhausted() && u.Node.Space.ForWrites() == 0 }
+
+// lastPoint is the restore point that the archive has already, and that an earlier leader may have made. The log names its state,
+// but only that says which segments it lists as archived.
+type lastPoint struct {
+	state   wire.ArchivedState // Once it has been read, for this term.
+	busy    bool
+	retryAt time.Duration
+}
+
+func (l *lastPoint) recall(u *Upkeep) {
+	latest, term := u.State.Scrub.State, u.Node.Term()
+	if l.busy || u.now < l.retryAt || latest == l.state || latest.End > u.State.Archived.Start() {
+		return
+	}
+	l.busy = true
+	name := store.StateNameAt(u.State.History, latest.End)
+	store.Start(u.Jobs, store.JobArchive, func(devices store.Devices) (*state.State, error) {
+		data, err := devices.Archive.Get(name, 0, math.MaxInt)
+		if err != nil {
+			return nil, err
+		} else if wire.HashOf(data) != latest.Hash {
+			return nil, store.ErrDamaged
+		}
+		return state.Decode(data)
+	}, func(found *state.State, err error) {
+		if l.busy = false; err != nil {
+			l.retryAt = u.now + u.config.Retry // The scrubber reports what is wrong with it.
+		} else if e := &u.expiry; e.term == term {
+			l.state, e.clearance.before = latest, max(e.clearance.before, found.Archived)
+		}
+	})
+}
+
+// FurthestCut is how far a collection may delete, if that can go no further until one has made room.
+func (u *Upkeep) FurthestCut() (before wire.Segment, isFinal bool) {
+	e := &u.expiry
+	return e.clearance.before, u.leadsExpiry() && cannotSeal(u) && e.lastPoint.state.End > 0 && e.lastPoint.state == u.State.Scrub.State
 }
 
 // DeletionAwaitsSeal reports whether only the open segment keeps ClearToDelete false.
