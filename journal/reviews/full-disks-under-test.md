@@ -1,7 +1,7 @@
 # Full disks under test
 
 **Current.** An independent test of [the reserve](../decisions/storage/a-reserve-for-removals.md), the note of users, resumed TLS sessions, silences and late admin calls lost no entry.
-It found five ways for a cluster to stay full, one early expiry and one check that was passed over. Those are fixed, and three rarer ways to stay full are not. 2027-01-10.
+It found six ways for a cluster to stay full, one early expiry and one check that was passed over. Those are fixed, and three rarer ways to stay full are not. 2027-01-10.
 
 ## What was tried
 
@@ -38,6 +38,7 @@ Each test fails without its fix.
 | An erasure freed nothing, and nor did later deletions behind it. | Only a collection of the whole log dropped erased entries. The estimates and shorter cuts took them for live. | Every collection drops them. The erasure still ends only with a whole one. | `TestAnErasureFreesDisksThatAreWhollyFull` |
 | With an archive, an election in the second after a deletion left the disks full. So did trims that had reached the last segment. | See below. | | `TestANewLeaderGoesOnFreeingFullDisksThatHaveAnArchive`, `TestADeletionFreesFullDisksThoughTrimsHaveReachedTheLastSegment` |
 | If the archive was away for 8 s after a deletion, the disks stayed full when it returned. | The wait was taken for a copy that had proved too large. | A pass that wrote nothing is tried again. | `TestFullDisksAreFreedOnceTheArchiveIsBack` |
+| After about one kill of all in ten, a trim freed nothing for a minute. | A removal that was applied while the cleaner looked up the streams' starts counted as seen. A wrong guess was that a new leader offers no reserve. | It goes by the last removal before that search. | `TestFullDisksAreFreedByARemovalThatCloselyFollowsAnother` |
 
 ### A restore point in the last segment
 

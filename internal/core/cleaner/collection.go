@@ -35,8 +35,9 @@ type collection struct {
 	isStep    bool          // See steps.
 
 	fates         *fates
-	slot          int    // The next to gather.
-	awaitedBase   string // The stream in that slot, if its base must move first.
+	seenRemoval   wire.Position // The last that a sampling's fates are sure to have.
+	slot          int           // The next to gather.
+	awaitedBase   string        // The stream in that slot, if its base must move first.
 	sealBefore    wire.Segment
 	pass          *pass
 	job           *collector
@@ -69,7 +70,7 @@ func (k *collection) advance(c *Cleaner) {
 	case c.now < k.resumeAt:
 	case k.stage == resting && k.isDue(c):
 		k.stage, k.fates, k.slot, k.fatesAt = surveying, newFates(), 0, c.now
-		if !k.isStep {
+		if k.seenRemoval = c.State.Cleaning.LastRemoval; !k.isStep {
 			k.sampleAt, k.sampledTo = c.now+c.config.Pause, c.State.LogID.End
 		}
 	case k.stage == surveying && k.gatherFates(c, 0):

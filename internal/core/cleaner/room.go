@@ -117,7 +117,7 @@ func (c *Cleaner) takesSteps() bool {
 func (k *collection) chooseStep(c *Cleaner, sampled *sampling) wire.Segment {
 	cut, weight := sampled.bestCut(c.mostToCopy())
 	if sampled.gain(weight) < int64(c.config.SegmentBytes)/4 || cut <= c.State.Deleted {
-		c.steps = steps{lastRemoval: sampled.cleaning.LastRemoval, mostToCopy: c.mostToCopy(), yields: true}
+		c.steps = steps{lastRemoval: k.seenRemoval, mostToCopy: c.mostToCopy(), yields: true}
 		return 0
 	}
 	k.fitsReserve = weight.live <= c.mostInReserve()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline/internal/check/knownbug"
+	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
@@ -351,5 +352,32 @@ func TestADeletionFreesAShortLogThatHasReachedItsLastSegment(t *testing.T) {
 	check(t, c.Wait(time.Minute))
 	if code := c.codeOf(lockstep.Append("", 0, "after", nil)); code != wire.OK {
 		bug.Errorf("a minute later an append got %v", code)
+	}
+}
+
+// The second trim comes while the cleaner is looking up where the streams start, which the first has set going.
+func TestFullDisksAreFreedByARemovalThatCloselyFollowsAnother(t *testing.T) {
+	t.Parallel()
+	c := newUnarchived(t, 60)
+	for i := range c.configs {
+		c.configs[i].Timing.CleanPause = time.Minute
+	}
+	c.restart(0, 1, 2)
+	c.appendBatches(170, "s")
+	c.fillUp()
+	for _, m := range c.Members {
+		m.Delay = func(kind store.JobKind) time.Duration {
+			return map[store.JobKind]time.Duration{store.JobFind: 2 * time.Second}[kind]
+		}
+	}
+	c.do(t, &wire.TopicRequest{Action: wire.TrimStream, Name: "s", Before: 1})
+	check(t, c.Wait(time.Second))
+	c.do(t, &wire.TopicRequest{Action: wire.TrimStream, Name: "s", Before: 170})
+	for _, m := range c.Members {
+		m.Delay = nil
+	}
+	check(t, c.Wait(10*time.Second))
+	if code := c.codeOf(lockstep.Append("", 0, "after", nil)); code != wire.OK {
+		t.Errorf("10 s later an append got %v", code)
 	}
 }
