@@ -1756,12 +1756,12 @@ so the test founds that cluster and looks there. Its changes and their timing ar
 ## A state that grows after the disks fill
 
 `TestDisksAreCuredThoughTheStateGrowsAfterTheyFill` (H1) required that appends be saved while no checkpoint file could grow, and then that the disks be cured. The fix refuses those appends, so the test now accepts
-that refusal. It still fills the disks, writes until it is refused, and requires that appends resume, now with no room added. Not yet checked by anyone else.
+that refusal. It still fills the disks, writes until it is refused, and requires that appends resume, now with no room added.
 
 ## Packs of no bytes
 
 Plans without trims had `pack-bytes` and `cleaner-keys` of 0, since their cleaner never ran. Full disks now set it going at once, and it divided by that. Drawn plans,
-and the saved ones that fill a disk, now have the defaults. No step or expectation changed. Not yet checked by anyone else.
+and the saved ones that fill a disk, now have the defaults. No step or expectation changed.
 
 ## A lone append's budget, after formats
 
@@ -1772,14 +1772,12 @@ That was then trimmed, but with the same morning's other changes it took 86,728.
 
 Looser: a byte of either may take a quarter more work. With 32,000 names of a few bytes they were at 99.8% of their budgets, and then at 104 and 103% with formats, the reserve and the parts of the state.
 That is 1,436 and 344 blocks for each name, and no function has over 4% of it, so there was no one fault to fix. A replica already charges each as an append of 4 or 32 KiB, which is the test's own ground for such a factor.
-Any cost that grows faster than the request would still fail. Not yet checked by anyone else.
+Any cost that grows faster than the request would still fail.
 
 ## Ports of the independent tests' cases
 
 Ten of their scripts used requests that now need a revision, a position or `--replace`, or read a field that has moved. [The patch](ports-of-independent-cases.patch) adds those.
 Someone who did not write it has read it: each case keeps its trigger and its verdict.
-Plans without trims had `pack-bytes` and `cleaner-keys` of 0, since their cleaner never ran. Full disks now set it going at once, and it divided by that. Drawn plans now draw both,
-and the saved plans that fill a disk have the defaults. No step or expectation changed. Not yet checked by anyone else.
 
 ## One sync for a commit
 
@@ -1808,3 +1806,19 @@ The fan-out's test of a stretched pause now sets `Orders.Hold`, with the same pa
 
 It missed one kind of restart, and so failed seed 8531027 for a member that did run the new release. It now sees that restart too, and checks the directory there, so it is as strict.
 [The account](rolling-upgrades-under-test.md#what-was-found). Nobody else has checked this.
+## A second reading of the entries from "Convergence while the log ages" on
+
+Someone who wrote none of these compared each test before and after.
+
+| change | verdict |
+| --- | --- |
+| A state that grows after the disks fill | Fair. It no longer requires appends while no checkpoint can grow, which is the fix, and it now requires the cure with no added room. It fails if such a disk does not count as full. It could not see [a disk that was full for no reason](full-disks-under-test.md#what-was-found), and another test now does. |
+| Packs of no bytes | As strict. The sizes are constants, so no draw moved. One saved plan lost its two zeros, and kept its steps and seeds. |
+| The budgets of CreateTopics and DeleteTopics | **Looser,** by 25% where 4 to 7% was measured. A fifth more work for each name would now pass unseen. |
+| A lone append's budget, twice | **Looser,** by 5.4% in all. That is the measured cost and 0.9%. Its allocations and syncs did not move with it. |
+| Convergence while the log ages | **Looser,** and by more than is needed now. It excuses up to 4,200 frames, and since `Silence` ageing takes about 32. Copies must still come level. |
+| Clients of a later version | Fair. A version that is not served is still refused. |
+| A message that is cut short: `Status`, `Pong`, and `PeerStatus`, which was not recorded | Fair, since an older release sends them so. Cuts *within* those last fields are no longer tried. Every flipped bit still is. |
+| A removed user is looked for in the restored cluster | As strict. The same user must be gone, and now from a running cluster. |
+| The scenario `leftover-beyond-a-torn-tail` | As strict. It gained only expectations, and has the same faults. |
+| The round `unsealed-resume` | As strict. It has more damage, and the same probes. |

@@ -36,7 +36,8 @@ func (f *fates) addErasures(erasures []wire.Erase) {
 	byStream := packs.ByStream(erasures)
 	for _, one := range erasures {
 		fate := f.of(one.Stream)
-		fate.start, fate.erased = max(fate.start, one.Start), byStream[one.Stream]
+		fate.start = max(fate.start, one.Start)
+		fate.erased = byStream[one.Stream]
 		f.special[one.Stream] = fate
 	}
 }
