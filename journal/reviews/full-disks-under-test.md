@@ -6,12 +6,13 @@ It found six ways for a cluster to stay full, one early expiry and one check tha
 ## What was tried
 
 Three real replicas had a tmpfs each, of 80 to 200 MB, with segments of 2 MiB. Other files took every block. The machine was crowded, so only answers were judged. A cluster was *stuck* if it saved no append for 40 s.
-After each round every replica's copy of the living streams was compared with what had been acknowledged.
+After each round every replica's copy of the living streams was compared with what had been acknowledged. Rounds in which retention kept the disks from filling are not counted.
 
 | trial | before the fixes | after |
 | --- | --- | --- |
-| Fill, then delete, trim or erase. Before and after that, by chance: a kill of all or of the leader, a follower down or wiped. With no archive, with one, with `retain_mb`, and with topics that outlive the archive | stuck in 9 rounds of 24 | @AFTER@ |
+| Fill, then delete, trim or erase. Before and after that, by chance: a kill of all or of the leader, a follower down or wiped. With no archive, with one, with `retain_mb`, and with topics that outlive the archive | stuck in 9 rounds of 24 | 5 of 38 after the first four fixes, 2 of 68 after six, and 0 of 30 after all |
 | With an archive, kill the leader within 1.2 s of the deletion | stuck in 3 of 4 | 0 of 12 |
+| With an archive, kill all within 0.2 s of a trim | full for a minute in 8 of 65, with six of the fixes | 0 of 60 |
 | A log that lives on reused files is restarted, or upgraded from 122d1224 | all 100 appends refused in 3 runs of 3; 122d1224 saves all | all saved in 2 of 2 |
 | An open transaction and a group's offset of librdkafka's, through a deletion and an election | | right in 10 of 10 |
 | A state of 56,000 streams, or 572 trims, before the deletion; an upgrade of a full cluster | freed in 3 of 3 | |
