@@ -1,7 +1,7 @@
 # Full disks under test
 
 **Current.** An independent test of [the reserve](../decisions/storage/a-reserve-for-removals.md), the note of users, resumed TLS sessions, silences and late admin calls lost no entry.
-It found six ways for a cluster to stay full, one early expiry and one check that was passed over. Those are fixed, and three rarer ways to stay full are not. 2027-01-10.
+It found six ways for a cluster to stay full, one early expiry and one check that was passed over. Those are fixed, and four rarer ways to stay full are not. 2027-01-10.
 
 ## What was tried
 
@@ -52,10 +52,12 @@ A collection waits for a restore point, which takes a seal. Full disks can affor
 | Record it in the log | That adds to the state, and old logs would lack it. Not built. |
 | **Read the latest archived state, which says what it lists as archived** | One read, and only in the last segment. The leader shortens the collection's cut to that, and asks for no later state meanwhile. |
 
-The simulator's scenario had a crash only before the deletion. `deletion-on-full-disks-and-an-election` has one after it, and failed 3 seeds of 12 before the fix.
+The simulator's scenario had a crash only before the deletion. `deletion-on-full-disks-and-an-election` has one after it. Its first draft failed 3 seeds of 12 before the fix, and 1 of 30 after it, for another reason: room-6, below.
+The scenario now has memory marks, so that its crash is no reboot, and passes 60 of 60.
 
 ## What is left
 
 - **room-3.** Each deletion that is sent alone takes a block of the reserve. 924 of small topics at the log's end used it up, and the one that would have freed the disks was refused. With segments of 64 MiB that takes about 29,000.
 - **room-4.** A busy log archives a state every 16 segments. If it reaches the last segment with no other, there is nothing that a collection may delete.
 - **room-5.** 122d1224 reserved no room for checkpoints without retention or a removal. A state that had grown by 2 MB just before the disks filled could not be saved after the upgrade either, so the deletion freed nothing. With a checkpoint in between it did.
+- **room-6.** One of three disks filled first, and had no file for the open segment. Another replica then rebooted, and could not be proven without a commit, which needed the first. Nothing was committed for 20 s, when the run ended. [The plan](a-reboot-beside-a-full-follower.plan) showed it with seed 12. It was not tried on 122d1224.

@@ -58,7 +58,7 @@ In 20 rounds of 20 the deletion was taken within 40 ms, and an append 0.3 to 2.4
 
 ## What is left
 
-[An independent test](../../reviews/full-disks-under-test.md) found six more ways to stay full, which are fixed, and three that are not.
+[An independent test](../../reviews/full-disks-under-test.md) found six more ways to stay full, which are fixed, and four that are not.
 
 **A wrong guess:** that such steps could free any log, a segment at a time. Each collection copies again all that the last one copied. With a tenth of each segment live the room grows faster than that, and 100 segments were freed from a reserve of two.
 With half live the second step gains nothing (room-2, `TestFullDisksAreFreedThoughHalfOfEachSegmentIsLive`). The cure is a pass that extends the old base. It must not drop a tombstone whose value that base still has.
