@@ -1770,7 +1770,7 @@ That was then trimmed, but with the same morning's other changes it took 86,728.
 
 ## The budgets of CreateTopics and DeleteTopics
 
-Looser: a byte of either may take a quarter more work. With 32,000 names of a few bytes they were at 99.8% of their budgets, and then at 104 and 103% with formats, the reserve and the parts of the state.
+Looser: a byte of either may take a tenth more work. It was a quarter, until the second reading below. With 32,000 names of a few bytes they were at 99.8% of their budgets, and then at 104 and 103% with formats, the reserve and the parts of the state.
 That is 1,436 and 344 blocks for each name, and no function has over 4% of it, so there was no one fault to fix. A replica already charges each as an append of 4 or 32 KiB, which is the test's own ground for such a factor.
 Any cost that grows faster than the request would still fail.
 

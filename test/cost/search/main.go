@@ -28,9 +28,9 @@ const (
 
 // heavier multiplies the budget of a byte, for the requests that a replica knows to be dearer, and charges for as such.
 var heavier = map[string]float64{
-	"DeleteRecords":    8,    // Each rewrites the starts of all its topic's partitions: see wire.topicWork.
-	"CreateTopics":     1.25, // Each name of a few bytes is a change to the state, and is charged as thousands: see wire.topicWork.
-	"DeleteTopics":     1.25,
+	"DeleteRecords":    8,   // Each rewrites the starts of all its topic's partitions: see wire.topicWork.
+	"CreateTopics":     1.1, // Each name of a few bytes is a change to the state, and is charged as thousands: see wire.topicWork.
+	"DeleteTopics":     1.1,
 	"POST /v1/append/": 4, // An empty line is a whole entry: see web.bytesPerItem.
 	"POST /v1/append":  2, // So is "{}".
 }
