@@ -31,7 +31,7 @@ paths and figures are those of their day. [docs/](../docs) describes the present
 | Consensus, leadership and members | [decisions](decisions/consensus) | [bugs](bugs/consensus) |
 | Restarts and rollbacks | [decisions](decisions/recovery) | [bugs](bugs/recovery) |
 | The write path | [decisions](decisions/writes) | [bugs](bugs/writes) |
-| Overload and slow machines | | [bugs](bugs/overload) |
+| Overload and slow machines | [the policy](decisions/writes/one-policy-for-overload.md) | [bugs](bugs/overload) |
 | Reading and relays | [decisions](decisions/reads) | [bugs](bugs/reads) |
 | Disks and formats | [decisions](decisions/storage) | [bugs](bugs/storage) |
 | The state's tables | [decisions](decisions/state) | |
