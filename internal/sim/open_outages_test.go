@@ -109,7 +109,7 @@ func TestALightWriterIsServedDuringAnOverloadOfQuickerDisks(t *testing.T) {
 // The log then saves about three appends a second, for nine writers.
 func TestALightWriterIsServedDuringAnOverload(t *testing.T) {
 	t.Parallel()
-	missesLastStep(t, knownbug.Sometimes(t, "H7"), 6, failure.Expected, lightWriterBesideDisksSlowedBy("150ms"))
+	passesUnder(t, 6, lightWriterBesideDisksSlowedBy("150ms"))
 }
 
 // The leader goes on replicating over half as much as before, so its followers may take it for overloaded, and keep it.
@@ -172,7 +172,8 @@ func TestAppendsResumeThroughARelayBetweenDistantSites(t *testing.T) {
 func TestAFollowerCatchesUpInTimeThroughATinyWindow(t *testing.T) {
 	t.Parallel()
 	written := loadPlan(t, "catch-up-by-repairs")
-	mustPass(t, sweep.Options{First: written.Seed, Last: written.Seed, Plan: written.WithSeed, Workers: 1})
+	// With only that window one seed in seven missed, and which do changes with the core.
+	mustPass(t, sweep.Options{First: 1, Last: 24, Plan: written.WithSeed, Workers: 2})
 }
 
 // The first of these seeds showed it first. Its follower lacked the bundles too, and waited for them before each repair.

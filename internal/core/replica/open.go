@@ -107,7 +107,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	}, hard, manifest.Sightings, log, r.store, &r.board, random)
 	r.node.Evidence.Adopt(&manifest.Evidence, manifest.Testimony)
 	r.node.Evidence.RecordTip(manifest.Committed)
-	r.gauge = strain.NewGauge(limits.ChunkBytes, timing.Heartbeat/2)
+	r.gauge = strain.NewGauge(limits.ChunkBytes, timing.Heartbeat/4)
 	r.upkeep = upkeep.New(upkeep.Config{
 		Cluster: config.Cluster,
 		Node:    config.Node, HasArchive: config.HasArchive, RetainBytes: config.RetainBytes, DeleteOld: config.DeleteOld,

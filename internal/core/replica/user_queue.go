@@ -100,7 +100,7 @@ func (u *userQueue) share(run *stretch, largest, fullBacklog int, mayBeLight boo
 		case u.loads == nil || has.isEmpty():
 			has.frontWrites++
 			u.front.push(w)
-		case mayBeLight && has.backlogBytes == 0 && has.frontWrites+len(has.held) < lightWrites:
+		case mayBeLight && has.backlogBytes == 0 && u.isLight(has.frontWrites+len(has.held), w.size):
 			has.held = append(has.held, w)
 			u.heldBytes += w.size
 		default:
@@ -113,6 +113,11 @@ func (u *userQueue) share(run *stretch, largest, fullBacklog int, mayBeLight boo
 		u.demote(&has, run.serial)
 	}
 	u.setLoad(from, has)
+}
+
+// isLight reports whether a connection with so many writes waiting may hold another. It may hold more than lightWrites of small ones.
+func (u *userQueue) isLight(waiting, size int) bool {
+	return waiting < lightWrites || waiting < 2*lightWrites && waiting*size < u.turnBytes*3/2
 }
 
 func (l load) isEmpty() bool { return l.frontWrites == 0 && l.backlogBytes == 0 }

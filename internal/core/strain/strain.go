@@ -1,6 +1,6 @@
 // Package strain is a node's one policy for whatever is scarce: processors, disks or links. Work is served in this order:
 //
-//	liveness                  A leader's turn takes no more writes than it can decide in half a heartbeat: TurnBytes.
+//	liveness                  A leader's turn takes no more writes than it can decide in a quarter of a heartbeat: TurnBytes.
 //	commits                   They yield to nothing else, and nor does the catching up that a vote waits for.
 //	live readers              A crowd's entries gather for longer while writes are queueing, so that it costs fewer messages: Hold.
 //	repair, uploads, replays  Each gets what keeps it level with the log, and a share of what is idle: Pace.

@@ -119,15 +119,18 @@ func (t Timers) ForAtLeast(measured time.Duration) Timers { return For(max(t.Rou
 // StepsOfAWrite is how often a write or a probe may wait for a processor: on its way to the leader, a follower and its disk, and back.
 const StepsOfAWrite = 6
 
+// LongestHiccup is the period of Linux's quotas. To allow for longer stalls would shield a leader that is far worse than the rest,
+// and add to an election that they already slow.
+const LongestHiccup = 100 * millisecond
+
 // Starved is these timers for a majority whose machines keep stalling for so long at a time. No other leader would be quicker, and
 // an election would only add to their load. One or two such machines change nothing.
 func (t Timers) Starved(hiccup time.Duration) Timers {
-	const forgiven, longest = 50 * millisecond, 500 * millisecond
-	h := clamp(hiccup-forgiven, 0, longest)
+	const forgiven = 50 * millisecond
+	h := max(hiccup-forgiven, 0)
 	t.Patience += StepsOfAWrite * h
 	t.QuorumTimeout += StepsOfAWrite * h
 	t.Silence += 2 * h
-	t.ElectionTimeout += 2 * h
 	return t
 }
 

@@ -68,7 +68,8 @@ func (b Baseline) IsFarSlowerDisk(sync time.Duration) bool {
 
 // IsDistant reports whether the usual round trip to a replica is much longer than that to a majority.
 func (b Baseline) IsDistant(usual time.Duration) bool {
-	return usual > 2*(b.UsualRoundTrip+b.Hiccup)+margin
+	stalled := b.Hiccup * time.Duration(b.Stalled) / 100 // Rare stalls do not show in a median.
+	return usual > 2*(b.UsualRoundTrip+stalled)+margin
 }
 
 // Observation is what a replica knows about its leader at one moment.
@@ -169,7 +170,7 @@ func (m *Monitor) Observe(now time.Duration, timers *timing.Timers, o Observatio
 	m.throughput.observe(now, o.ReplicatedBytes)
 	diskBound := o.Baseline.Sync >= slowSync && now-m.throughput.movedAt < patience
 	leastLoad := m.loadBytes
-	if o.Backlogged && o.TurnTime >= timers.Heartbeat/4 {
+	if o.Backlogged && o.TurnTime >= timers.Heartbeat/8 {
 		leastLoad = 1 // Writes that are costly enough fill a thread with few bytes.
 	}
 	loaded := !o.Full && (diskBound || !o.Starting && m.throughput.nearPeak(leastLoad, o.Lossy))

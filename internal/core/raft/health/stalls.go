@@ -3,6 +3,8 @@ package health
 import (
 	"slices"
 	"time"
+
+	"tideline/internal/core/base/timing"
 )
 
 const (
@@ -58,7 +60,7 @@ func (s *Stalls) Sample() {
 func (s *Stalls) Hiccup() time.Duration {
 	sorted := s.longest
 	slices.Sort(sorted[:])
-	return sorted[len(sorted)-2]
+	return min(sorted[len(sorted)-2], timing.LongestHiccup)
 }
 
 // Usual is the median of the latest samples. One freeze, however long, is only one of them.

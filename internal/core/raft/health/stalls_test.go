@@ -44,6 +44,9 @@ func TestOneFreezeIsNoHiccupAndRepeatedStallsAreForgottenSoon(t *testing.T) {
 	if hiccup := stall(70 * time.Millisecond); hiccup != 70*time.Millisecond {
 		t.Errorf("with a stall of 70 ms after it, the hiccup is %v", hiccup)
 	}
+	if hiccup := stall(time.Second); hiccup != 100*time.Millisecond {
+		t.Errorf("long stalls make a hiccup of %v, which would shield a bad leader", hiccup)
+	}
 	for range 16 {
 		stall(20 * time.Millisecond)
 	}
