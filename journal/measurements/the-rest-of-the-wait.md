@@ -1,7 +1,31 @@
 # The rest of the wait, once a commit takes one sync
 
-**Current.** Four small changes give Harrowgate 6.7 / 11 ms on 13.8 cores, with 2 ms syncs on a quiet host. **The targets of a median under 6 and of 12.5 cores are missed,** and the p99 is at about twice the floor's.
-The ceiling's rates are carried, but not within 25 ms. No design with far fewer hand-offs was found.
+**Current.** Four small changes take Harrowgate from 8.7 / 15.6 ms on 14.7 cores to 7.1 / 11.8 on 14.2, with 2 ms syncs. The floor has 4.4 / 5.2. **The targets for the median, the p99 and the cores are all missed,**
+and so are those for the ceiling and for bursts. No design with far fewer hand-offs was found.
+
+## As landed
+
+Audited runs of 20 s in turn on a 32-vCPU EPYC VM, on tmpfs with `--sync-ms 2`. Before is `1a64f8e8`, and after is `283b0231`.
+
+| | append p50 / p99 | delivery p99 | linearizable read | replicas' cores | withheld |
+| --- | --- | --- | --- | --- | --- |
+| before | 9.2 / 17.4; 8.6 / 15.2; 8.7 / 15.6 | 31; 27; 29 | 5.7 / 19; 5.4 / 17; 5.4 / 18 | 14.8; 14.7; 14.7 | 0.3; 0.1; 0.2 |
+| after | 8.4 / 16.4; 7.1 / 11.6; 7.0 / 11.8 | 34; 28; 28 | 7.1 / 20; 6.1 / 13; 6.1 / 13 | 14.3; 14.2; 14.2 | 0.4; 0.1; 0.0 |
+
+These are single audited runs of 5 to 10 s after the changes. Twelve pollers, with 20 of Go's processors, raise the ceiling and seem to cost Harrowgate, so they were not kept. To start them only under need was not tried.
+
+| | eight pollers | withheld | twelve | withheld |
+| --- | --- | --- | --- | --- |
+| harrowgate.toml | as above | | 8.1 / 15.4, on 14.9 cores | 0.1 |
+| producers alone, offered 450,000 | **395,000 saved,** 157 / 4,964 | 0.9 | 447,000 saved, 77 / 3,426 | 0.2 |
+| bursts.toml | 10.9 / 80 | 1.4 | 7.9 / 67 | 0.2 |
+| positions.toml | 1,000,000 saved, 13 / 31 | 0.1 | | |
+| `--tls` | 9.4 / 22.5 | 0.0 | | |
+| `--kafka` | 10.2 / 23.9, and deliveries 71 | 0.1 | | |
+
+The landed code has four flushes in flight, and the run below that carried 450,000 at 23 / 62 had twelve. That is the next thing to time alone.
+
+## The method for the rest
 
 2027-01-10. Waits are p50 / p99 in ms. Five replicas and the load shared a 32-vCPU EPYC VM, with the data on tmpfs and `--sync-ms 2`.
 [A throwaway build](the-rest-of-the-wait.patch) on the first form of the one-sync commit, which had no floor records, timed each hop and read its settings from shared memory.
@@ -40,13 +64,13 @@ Each row takes one change out of the first, at the full load, with 0.3 to 0.7 co
 | all | 6.8 / 13.2 | 9.7, 14.0, 14.2 | 29 | 5.6 + 8.2 | An earlier spell of 2 s had 6.6 / 10.5. |
 | turns 250 µs apart, not 125 | 7.1 / 12.6 | 10.6, 12.8, 14.0 | 30 | 5.5 + 8.3 | kept. At half of the load: 5.9 against 5.6. |
 | frames drafted on another thread from 128 KiB | 7.6 / 24 | 12.3, 13.4, 30 | 40 | 5.5 + 8.2 | kept, as from 224 KiB. The host took 1.2 cores here. A draft's mean on a busy host was 0.8 ms against 0.2. |
-| a round of heartbeats for every linearizable read | 7.1 / 14.6 | 11.4, 18.6, 11.4 | 29 | 5.6 + 8.5 | kept: they are 4 ms apart beside four frames or more. What that costs those reads was not timed. |
+| a round of heartbeats for every linearizable read | 7.1 / 14.6 | 11.4, 18.6, 11.4 | 29 | 5.6 + 8.5 | kept: they are 4 ms apart beside four frames or more. Their median rose by 0.7 ms with all four changes. |
 | each job wakes a worker, and the anchor's write a goroutine | 6.9 / 11.6 | 10.2, 11.6, 12.4 | 28 | 5.6 + 8.5 | The first half is kept: a worker runs a job that its own turn starts. The halves were not timed apart. |
 | the end of an anchor's write always brings a turn | 6.7 / 11.6 | 10.5, 10.9, 13.4 | 28 | 5.6 + 8.2 | A tenth more turns, at no cost that showed. Dropped. |
 | none of the changes | | 15.0, 12.8 | | | Its third spell was void. |
 
 **Holding a crowd's reads for 16 ms, not 8,** was timed at half of the load, together with leaving out acknowledgements of frames that have committed. The median stayed at 6.0.
-The replicas went from 10.8 cores to 10.0 and the generator from 6.3 to 5.6, and the delivery p99 from 15 to 24. The holds now end every millisecond.
+The replicas went from 10.8 cores to 10.0 and the generator from 6.3 to 5.6, and the delivery p99 from 15 to 24. The acknowledgements are not left out in what landed. The holds now end every millisecond.
 They used to stretch to 20 ms while the stage waited for a core. That rule and its reading of `schedstat` are gone, since the holds now also follow the queue of writes.
 
 I also shortened the time for which a read counts as heavy, to two pauses, without timing it. The model's test of readers on starved cores then had an append p99 of 217 against its limit of 200. It passes with four, as before.
@@ -83,7 +107,7 @@ Single runs of 2 to 9 s, with under half a core withheld.
 | bursts.toml, audited | 152,000 | 7.0 / 50 | 5.4 + 7.7 + 10.9 | |
 
 At 450,000 the leader takes no more cores than at 350,000, so I infer that its eight pollers are full, and that only larger batches from the clients carry the rest. A burst of bursts.toml is 385,000 a second beside 3,000 readers.
-Twelve pollers were tried twice at 450,000, and both runs lost 2 to 4 cores to the host.
+Twelve pollers were tried twice at 450,000 in this build, and both runs lost 2 to 4 cores to the host.
 
 ## Wrong guesses
 

@@ -108,3 +108,5 @@ wakes 500 times a second and not 1,000.
 - Stripes that had not begun copied every batch of their stream and then dropped them all. `gather` made a quarter of a follower's garbage, 140 MB/s. Runs are now cut to the range first.
 
 The figures are in [the-slowest-percent.md](../../measurements/the-slowest-percent.md).
+
+The hold is now 16 ms, and no longer follows the stage's waits for a core. See [the-rest-of-the-wait.md](../../measurements/the-rest-of-the-wait.md).
