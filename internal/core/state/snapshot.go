@@ -164,6 +164,9 @@ func (s *Summary) code(c *wire.Codec, version uint32) {
 	wire.List(c, (*[]wire.TermStart)(&s.History))
 	s.Membership.Fields(c)
 	s.Whole.Fields(c)
+	if c.Since(8) {
+		s.Releases.Fields(c)
+	}
 	wire.Uint(c, &s.Issued)
 	wire.Uint(c, &s.Forgotten)
 	if version >= 3 {

@@ -142,6 +142,8 @@ func newRemovalCommand(tag uint8) Command {
 		return new(RelayRoll)
 	case tagErased:
 		return new(Erased)
+	case tagReleases:
+		return new(Releases)
 	case tagSetFormat:
 		return new(SetFormat)
 	case tagRescued:

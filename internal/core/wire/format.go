@@ -14,7 +14,7 @@ const (
 	// OldestFormat is the oldest that this release writes, which is the newest of the release before. Older data is converted.
 	OldestFormat Format = 7
 	// NewestFormat is the newest that this release knows. It is at most OldestFormat+1.
-	NewestFormat Format = 7
+	NewestFormat Format = 8
 )
 
 // Release is the program that a node runs.
