@@ -1,44 +1,52 @@
 // Package previous gives tests the release before this one, which an upgrade must roll from.
+//
+// Its source is kept here, since a checkout may have no history. The script `pin` replaces it.
 package previous
 
 import (
-	"encoding/json"
+	"bytes"
+	_ "embed"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
-	"strings"
 	"testing"
 
 	"tideline/internal/core/wire"
 )
 
-// Program builds it. No release that rolls has been pinned yet, so it is this source, held to the older format.
+//go:embed source.tar.gz
+var packed []byte
+
+// Source unpacks it, and returns the folder.
+func Source(t testing.TB) string {
+	t.Helper()
+	dir := t.TempDir()
+	unpack := exec.Command("tar", "-xzf", "-", "-C", dir)
+	unpack.Stdin = bytes.NewReader(packed)
+	run(t, unpack)
+	return dir
+}
+
+// Program builds it. That takes a minute of one core, until Go's cache has it.
 func Program(t testing.TB) string {
 	t.Helper()
-	must := func(content []byte, err error) []byte {
-		if err != nil {
-			t.Fatal(err)
-		}
-		return content
-	}
-	module := must(exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output())
-	root, dir := strings.TrimSpace(string(module)), t.TempDir()
-	formats := filepath.Join(root, "internal/core/wire/format.go")
-	older := regexp.MustCompile(`NewestFormat Format = \d+`).ReplaceAll(must(os.ReadFile(formats)),
-		fmt.Append(nil, "NewestFormat Format = ", wire.OldestFormat))
-	write := func(name string, content []byte) string {
-		must(nil, os.WriteFile(filepath.Join(dir, name), content, 0o600))
-		return filepath.Join(dir, name)
-	}
-	overlay := must(json.Marshal(map[string]map[string]string{"Replace": {
-		formats: write("format.go", older), filepath.Join(root, "cmd/tideline/VERSION"): write("VERSION", []byte("before")),
-	}}))
+	dir := Source(t)
 	program := filepath.Join(dir, "tideline")
-	build := exec.Command("go", "build", "-C", root, "-buildvcs=false", "-overlay", write("overlay.json", overlay), "-o", program, "./cmd/tideline")
-	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("building the release before: %v\n%s", err, output)
+	build := exec.Command("go", "build", "-C", dir, "-trimpath", "-buildvcs=false", "-o", program, "./cmd/tideline")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	run(t, build)
+	if version := run(t, exec.Command(program, "version")); !bytes.Contains(version, fmt.Appendf(nil, " %d, protocol", wire.OldestFormat)) {
+		t.Fatalf("wire.OldestFormat is %d, and must be the newest format of %s", wire.OldestFormat, version)
 	}
 	return program
+}
+
+func run(t testing.TB, command *exec.Cmd) []byte {
+	t.Helper()
+	output, err := command.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %v\n%s", command, err, output)
+	}
+	return output
 }
