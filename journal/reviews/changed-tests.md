@@ -1822,3 +1822,13 @@ Someone who wrote none of these compared each test before and after.
 | A removed user is looked for in the restored cluster | As strict. The same user must be gone, and now from a running cluster. |
 | The scenario `leftover-beyond-a-torn-tail` | As strict. It gained only expectations, and has the same faults. |
 | The round `unsealed-resume` | As strict. It has more damage, and the same probes. |
+
+## The policy for overload
+
+2027-01-10. Nobody else has checked these yet.
+
+- The model charges `order_us` when a frame is sealed, and not when it is applied. Without the limit on a turn it still has elections at 1,000 µs.
+- A benchmark's `slow_disk` now slows the anchor too, and a fault that slows every replica no longer excuses an election. Both are stricter.
+- `TestAMessageWithAFlippedBitOrCutShortIsRefused` lets a peer status end before its two new fields, as the release before sends it.
+- `TestAFollowerCatchesUpInTimeThroughATinyWindow` and `TestALightWriterIsServedDuringAnOverload` lost their marks. The first now runs 24 seeds in place of one.
+- The planted bug `stalled-leader-quits` has a case of its own, since the one that it shared now hands over. It then survived 100 seeds.

@@ -105,6 +105,10 @@ producers = [{ count = 100, rate = 3900, zipf = 0.7 }]
 func TestAQuotaOnEveryReplicaCostsOnlyWhatItTakes(t *testing.T) {
 	t.Parallel()
 	const quota = "faults = [{ at_s = 0, do = 'slow_cpu', target = 'all', cpu_percent = 20, for_s = 4 }]"
+	const severe = "faults = [{ at_s = 0, do = 'slow_cpu', target = 'all', cpu_percent = 5, for_s = 4 }]"
+	onEachSeed(t, "a twentieth is left", steady+severe, []string{"processor.order_us=100"}, func(t *testing.T, result *report.Report) {
+		within(t, "the rate meanwhile", savedIn(result, 1, 4), 0.8*9700/20, 3900)
+	})
 	onEachSeed(t, "a fifth is left", steady+quota, []string{"processor.order_us=100"}, func(t *testing.T, result *report.Report) {
 		within(t, "the rate meanwhile", savedIn(result, 1, 4), 0.8*9700/5, 3900)
 		within(t, "the share of the spare capacity that drains the backlog", (savedIn(result, 4, 5)-3900)/(9700-3900), 0.8, 1.2)
@@ -121,8 +125,8 @@ streams = { count = 20 }
 producers = [{ count = 100, rate = 3900, zipf = 0.7, sizes = [[4000, 1]] }]
 faults = [{ at_s = 0, do = 'slow_disk', target = 'all', fsync_ms = 300, for_s = 6 }]`
 	onEachSeed(t, "300 ms", syncs, []string{"processor.order_us=100"}, func(t *testing.T, result *report.Report) {
-		// Each writer keeps only a second's appends unanswered.
-		within(t, "the rate meanwhile", savedIn(result, 2, 6), 0.5*3900, 2*3900)
+		within(t, "the rate as they begin", savedIn(result, 0, 2), 0.5*3900, 3900)
+		within(t, "the rate meanwhile", savedIn(result, 2, 6), 0.8*3900, 2*3900)
 		within(t, "the p99 at the end", result.Timeline.Appends[8].P99, 0, 30)
 	})
 }
