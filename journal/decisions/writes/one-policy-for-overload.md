@@ -81,3 +81,5 @@ six-cores.toml, on six cores of a busy machine, had a longest pause of 5.2 s bef
 - Slow syncs allow a follower's window of 16 MiB for each commit. [A larger one](heaviest-first.md#a-slow-write-bounds-the-rate) costs memory for each slow peer.
 - At 3,000 µs an append the model still has elections. That was not traced.
 - While a majority keeps stalling, a frozen leader is replaced up to 0.1 s later, and a half cut one up to 0.3 s.
+- The model's 200 fresh seeds (`make overload`) have not been run to the end. In 17 minutes of processor time, only the crowd of readers missed: four seeds had an append p99 of 203 to 213 ms, against 200.
+  The hold fades until the backlog returns, and that sawtooth is the likely cause. All eight planted bugs are caught.
