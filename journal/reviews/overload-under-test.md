@@ -24,10 +24,10 @@ There were 24 such runs on four commits from `6bf341d2` to `f9ddd993`, with 43,7
 
 *Kept* means for all of the 7 to 12 s that the fault lasted.
 
-**flood-1, the pauses.** The frozen leader seems to have been dropped only by `Patience`, which grew by six hiccups, to 3 s. A follower that stalls may not hear a majority, which the rule on silence needs.
+**stalls-1, the pauses.** The frozen leader seems to have been dropped only by `Patience`, which grew by six hiccups, to 3 s. A follower that stalls may not hear a majority, which the rule on silence needs.
 The cap cures that part. It also gives back most of what the policy had gained when every replica has long stalls, as the last row shows.
 
-**flood-2, the leader that is kept.** `Baseline.Limit` allows a hiccup for each of six steps, however rare the stalls are. With every hiccup set to nothing, both bad leaders were replaced, in one run.
+**stalls-2, the leader that is kept.** `Baseline.Limit` allows a hiccup for each of six steps, however rare the stalls are. With every hiccup set to nothing, both bad leaders were replaced, in one run.
 Two guesses did not help: to scale the hiccup by the share of time that is stalled in `IsDistant`, and in `Limit` too. So the cause is not fully known. No test in the simulator has a bad leader beside a majority that stalls.
 
 ## What held
