@@ -39,6 +39,7 @@ client-tools:
 		'npm --version' npm 'kcat -V' kcat 'curl --version' curl 'bash --version' bash \
 		'haproxy -v || /usr/sbin/haproxy -v' haproxy
 	test/kafka/clients/install
+	test/languages/install
 
 browser-tools:
 	@test/need 'command -v chromium || command -v chromium-browser || command -v google-chrome || \
@@ -59,7 +60,8 @@ lint:
 
 #   unit     Every test, those on real processes and the repository's own rules in internal/check/lint included.
 #   race     The short ones again with the race detector, which the replicas then have too.
-#   clients  Kafka clients in Java, Python, Node and C, Kafka's own tools, franz-go's own tests, and the README's commands.
+#   clients  Kafka clients in Java, Python, Node and C, Kafka's own tools, franz-go's own tests, our own clients in other languages,
+#            and the README's commands.
 #   browser  The live page and the simulator's page, in Chrome or Chromium.
 #   sweep    The simulator's seeds, in all four modes.
 unit race clients browser sweep: build

@@ -64,7 +64,9 @@ var suites = []suite{
 	{part: "unit"},
 	{part: "race", hasRace: true},
 	{part: "clients", tags: "clients",
-		only: map[string]string{"test/kafka": "^TestClient", "test/security": "^TestClientsOfOtherLanguages", "test": "^TestReadme"}},
+		only: map[string]string{
+			"test/kafka": "^TestClient", "test/security": "^TestClientsOfOtherLanguages", "test": "^TestReadme", "test/languages": "Language",
+		}},
 	{part: "browser", tags: "browser", only: map[string]string{"test": "^TestLivePage", "internal/sim/diagram": "InBrowser"}},
 }
 

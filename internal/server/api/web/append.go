@@ -44,6 +44,9 @@ func (v *visit) appendMany() error {
 	if err != nil {
 		return err
 	}
+	if media == typeCBOR {
+		return v.appendCBOR()
+	}
 	request := new(appendRequest)
 	if isNDJSON(media) {
 		request = v.numbering()

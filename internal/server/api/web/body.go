@@ -152,9 +152,11 @@ func (v *visit) refuseBody() error {
 	return nil
 }
 
+var errTooManyItems = refuse(wire.TooLarge, "a body has at most %d lines or values: split the append", maxItems)
+
 func (v *visit) holdItems(count int) error {
 	if count > maxItems {
-		return refuse(wire.TooLarge, "a body has at most %d lines or JSON values: split the append", maxItems)
+		return errTooManyItems
 	}
 	return v.hold(count * bytesPerItem)
 }

@@ -19,7 +19,7 @@ const (
 	reconnectAfter = 250 * time.Millisecond
 )
 
-// eventStream is a read without end, as server-sent events. An event's ID is the history and the index to go on from,
+// eventStream is a read, usually without end, as server-sent events. An event's ID is the history and the index to go on from,
 // so it resumes on any replica, and is refused by a cluster that was restored and may have other entries there.
 type eventStream struct {
 	*visit
@@ -33,11 +33,14 @@ type eventStream struct {
 }
 
 func (v *visit) follow() error {
+	toEnd := orZero(optional(v, "to_end", asFlag))
 	request, _, err := v.readRequest()
 	if err != nil {
 		return err
 	}
-	request.Until = wire.Forever
+	if request.Fresh = toEnd; !toEnd {
+		request.Until = wire.Forever
+	}
 	s := &eventStream{visit: v, start: dateLineOf(request), ledAt: time.Now()}
 	if id := v.request.Header.Get(lastEventHeader); id != "" {
 		s.start = v.resume(request, id)
@@ -57,8 +60,12 @@ func (v *visit) follow() error {
 	if s.torn {
 		panic(http.ErrAbortHandler) // A client drops an event that the connection cuts short.
 	}
-	s.part.WriteString("event: problem\ndata: ")
-	appendJSON(&s.part, problemOf(err))
+	if err == nil {
+		s.part.WriteString("event: end\ndata: {}\n")
+	} else {
+		s.part.WriteString("event: problem\ndata: ")
+		appendJSON(&s.part, problemOf(err))
+	}
 	s.part.WriteString("\n")
 	s.flush()
 	return nil

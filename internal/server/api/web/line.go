@@ -120,7 +120,9 @@ type exchange struct {
 func (e *exchange) now() time.Duration { return time.Since(e.began) }
 
 // carry returns nil once the call has succeeded.
-func (v *visit) carry(e *exchange) error {
+func (v *visit) carry(e *exchange) error { return v.carryWithin(v.ctx, e) }
+
+func (v *visit) carryWithin(ctx context.Context, e *exchange) error {
 	if err := v.understood(); err != nil {
 		return err
 	}
@@ -171,7 +173,7 @@ func (v *visit) carry(e *exchange) error {
 			wakeAt = 0
 		}
 		alarm.Reset(wakeAt - e.now())
-		if err := e.await(v.ctx, alarm.C); err != nil {
+		if err := e.await(ctx, alarm.C); err != nil {
 			return err
 		}
 	}

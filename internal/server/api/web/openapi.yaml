@@ -24,7 +24,9 @@ paths:
     post:
       operationId: append
       summary: Save entries, in any streams, together or not at all
-      description: As NDJSON each line is a Record, and only then are client, sequence and remember given in the URL.
+      description: >-
+        As NDJSON each line is a Record, and only then are client, sequence and remember given in the URL.
+        CBOR has the fields of JSON, and a key or value is a string of text or of bytes.
       parameters:
         - $ref: "#/components/parameters/client"
         - $ref: "#/components/parameters/sequence"
@@ -38,6 +40,7 @@ paths:
         content:
           application/json: {schema: {$ref: "#/components/schemas/Append"}}
           application/x-ndjson: {}
+          application/cbor: {}
       responses: &appendResponses
         "200":
           description: Saved.
@@ -345,6 +348,7 @@ paths:
           schema: {type: boolean}
         - {name: until, in: query, schema: {$ref: "#/components/schemas/Number"}, description: The index to stop before.}
         - {name: limit, in: query, schema: {$ref: "#/components/schemas/Number"}, description: The most entries to give.}
+        - {name: wait, in: query, schema: {type: string}, description: "If there is no entry to give, wait up to so long for one, such as 5s. At most 5m."}
         - {name: text, in: query, schema: {type: boolean}, description: "Give only the values, one a line. It needs HTTP/1.1."}
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/cluster"
@@ -377,6 +381,10 @@ paths:
         - $ref: "#/components/parameters/prefix"
         - $ref: "#/components/parameters/skip_removed"
         - $ref: "#/components/parameters/linearizable"
+        - name: to_end
+          in: query
+          description: Stop at the present end of the log, with an event of type `end`. It is a read that can be resumed on any replica.
+          schema: {type: boolean}
         - name: Last-Event-ID
           in: header
           description: Go on after this event, whatever the parameters say. An ID from another history gets 409.

@@ -2,6 +2,7 @@ package web
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -146,11 +147,7 @@ func (v *visit) read() error {
 		// Such a response ends when its connection closes, and text has no closing bracket to show that it is whole.
 		return refuse(wire.Invalid, "text and NDJSON need HTTP/1.1, in every proxy too, since over HTTP/1.0 a part would look like the whole")
 	}
-	e := exchange{entries: untilOvertaken(func(entries *wire.Entries) error {
-		err := l.add(entries)
-		l.isStopped = err != nil
-		return err
-	})}
+	wait := orZero(optional(v, "wait", asWait))
 	mayBeStale := orZero(optional(v, "stale", asFlag)) // See client.Query.Stale.
 	request, moved, err := v.readRequest()
 	if err != nil {
@@ -159,13 +156,19 @@ func (v *visit) read() error {
 	if request.Fresh = !mayBeStale; l.until != wire.Forever {
 		request.Enough = l.until
 	}
-	e.Request, l.start, l.move = request, dateLineOf(request), moved
+	l.start, l.move = dateLineOf(request), moved
 	if err := v.refusePatterns(request.Streams); err != nil {
 		return err
 	}
-	err = v.carry(&e)
-	if refusal := e.Outcome.Result; refusal != nil && refusal.Code == wire.Gone && refusal.Index >= l.until && !l.isStopped {
-		err = l.reachUntil(request)
+	unused := *l
+	err = l.fill(*request)
+	if err == nil && wait > 0 && l.left == unused.left && l.next < l.until {
+		if request.Origin == wire.FromEnd {
+			request.Origin, request.From = wire.FromIndex, uint64(l.next)
+		}
+		v.awaitEntry(*request, l.next, wait)
+		*l, v.unsentType = unused, ""
+		err = l.fill(*request)
 	}
 	switch {
 	case err != nil && err != errEnough && (!l.begun || v.unsentType != ""):
@@ -176,6 +179,43 @@ func (v *visit) read() error {
 	}
 	l.finish()
 	return nil
+}
+
+func asWait(text string) (time.Duration, error) {
+	wait, err := time.ParseDuration(text)
+	if wait < 0 || wait > longestTimeout {
+		err = strconv.ErrRange
+	}
+	return wait, err
+}
+
+func (l *listing) fill(request wire.ReadRequest) error {
+	e := exchange{entries: untilOvertaken(func(entries *wire.Entries) error {
+		err := l.add(entries)
+		l.isStopped = err != nil
+		return err
+	})}
+	e.Request = &request
+	err := l.carry(&e)
+	if refusal := e.Outcome.Result; refusal != nil && refusal.Code == wire.Gone && refusal.Index >= l.until && !l.isStopped {
+		return l.reachUntil(&request)
+	}
+	return err
+}
+
+// awaitEntry returns once a read would find more from an index on, or the time has passed. It leaves any trouble for that read to meet.
+func (v *visit) awaitEntry(request wire.ReadRequest, from wire.Index, wait time.Duration) {
+	waiting, cancel := context.WithTimeout(v.ctx, wait)
+	defer cancel()
+	request.Origin, request.From, request.Until, request.Linearizable, request.Fresh = wire.FromIndex, uint64(from), wire.Forever, false, false
+	e := exchange{entries: func(entries *wire.Entries) error {
+		if entries.Size() > 0 {
+			return errEnough
+		}
+		return nil
+	}}
+	e.Request = &request
+	_ = v.carryWithin(waiting, &e)
 }
 
 // reachUntil completes a listing whose read met a removed entry beyond its until. The replica is not given that bound, since it

@@ -1,0 +1,110 @@
+package tideline;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+
+/** Appends many records in order, in batches. It stops at its first failure, so what is saved has no gaps. */
+public final class Producer implements AutoCloseable {
+  private static final int BATCH_BYTES = 4 << 20;
+  private static final int MOST_WAITING = 4;
+
+  private final Appender appender;
+  private final Executor senders;
+  private final Deque<List<NewRecord>> waiting = new ArrayDeque<>();
+  private int lastBatchBytes;
+  private long offered;
+  private long saved;
+  private boolean isSending;
+  private RuntimeException failure;
+
+  Producer(Appender appender, Executor senders) {
+    this.appender = appender;
+    this.senders = senders;
+  }
+
+  /** How many of the first records are known to be saved. After an UnknownException, some of the next may be too. */
+  public synchronized long saved() {
+    return saved;
+  }
+
+  /** Queues the record, and waits only for room. */
+  public synchronized void send(NewRecord record) {
+    checkFailure();
+    while (waiting.isEmpty() || lastBatchBytes + record.size > BATCH_BYTES && lastBatchBytes > 0) {
+      if (waiting.size() == MOST_WAITING) {
+        try {
+          awaitProgress();
+        } catch (InterruptedException cause) {
+          throw RefusedException.interrupted(cause);
+        }
+      } else {
+        waiting.add(new ArrayList<>());
+        lastBatchBytes = 0;
+      }
+    }
+    waiting.getLast().add(record);
+    lastBatchBytes += record.size;
+    offered++;
+    if (!isSending) {
+      isSending = true;
+      senders.execute(this::sendAll);
+    }
+  }
+
+  /** Waits until all that was sent is saved. */
+  public synchronized void flush() {
+    try {
+      for (long target = offered; saved < target; ) {
+        awaitProgress();
+      }
+    } catch (InterruptedException cause) {
+      Thread.currentThread().interrupt();
+      throw new UnknownException("unknown", "the thread was interrupted while records were on their way", cause);
+    }
+  }
+
+  @Override
+  public void close() {
+    flush();
+  }
+
+  /** Each call throws an exception of its own, since try-with-resources cannot add one to itself as suppressed. */
+  private void checkFailure() {
+    if (failure instanceof RefusedException refusal) {
+      throw new RefusedException(refusal.reason(), refusal.detail(), refusal);
+    } else if (failure instanceof UnknownException unknown) {
+      throw new UnknownException(unknown.reason(), unknown.detail(), unknown);
+    } else if (failure != null) {
+      throw new IllegalStateException("the producer has failed", failure);
+    }
+  }
+
+  private void awaitProgress() throws InterruptedException {
+    checkFailure();
+    wait();
+  }
+
+  private void sendAll() {
+    try {
+      for (List<NewRecord> batch = takeAfter(0); batch != null; batch = takeAfter(batch.size())) {
+        appender.append(batch, Map.of(), null);
+      }
+    } catch (RuntimeException trouble) {
+      synchronized (this) {
+        failure = trouble;
+        notifyAll();
+      }
+    }
+  }
+
+  private synchronized List<NewRecord> takeAfter(int justSaved) {
+    saved += justSaved;
+    isSending = !waiting.isEmpty();
+    notifyAll();
+    return waiting.poll();
+  }
+}

@@ -1,0 +1,86 @@
+"""Sends a producer's records in order, in one append at a time."""
+
+import asyncio
+import threading
+from collections import deque
+from dataclasses import dataclass, field
+
+from ._appender import Appender
+from ._model import Json
+
+BATCH_BYTES = 4 << 20
+MOST_WAITING = 4
+
+
+@dataclass(slots=True)
+class Batch:
+    entries: list[Json] = field(default_factory=list)
+    size: int = 0
+
+
+class Batcher:
+    """Any thread may call offer, so a blocking producer goes to the event loop once for a batch, and not for each record."""
+
+    def __init__(self, appender: Appender, loop: asyncio.AbstractEventLoop) -> None:
+        self.saved = 0
+        self._appender = appender
+        self._loop = loop
+        self._lock = threading.Lock()
+        self._waiting: deque[Batch] = deque()
+        self._offered = 0
+        self._is_sending = False
+        self._failure: BaseException | None = None
+        self._sender: asyncio.Task[None] | None = None
+        self._progress = asyncio.Event()
+
+    def offer(self, entry: Json, size: int) -> bool:
+        """Reports whether there was room."""
+        with self._lock:
+            if self._failure:
+                raise self._failure
+            if not self._waiting or self._waiting[-1].size + size > BATCH_BYTES:
+                if len(self._waiting) == MOST_WAITING:
+                    return False
+                self._waiting.append(Batch())
+            batch = self._waiting[-1]
+            batch.entries.append(entry)
+            batch.size += size
+            self._offered += 1
+            if not self._is_sending:
+                self._is_sending = True
+                self._loop.call_soon_threadsafe(self._start)
+        return True
+
+    async def room(self) -> None:
+        while len(self._waiting) == MOST_WAITING and not self._failure:
+            await self._progress.wait()
+
+    async def flush(self) -> None:
+        offered = self._offered
+        while self.saved < offered:
+            if self._failure:
+                raise self._failure
+            await self._progress.wait()
+
+    def _start(self) -> None:
+        self._sender = self._loop.create_task(self._send())
+
+    async def _send(self) -> None:
+        try:
+            while batch := self._take():
+                self._wake()
+                await self._appender.append({"entries": batch.entries})
+                self.saved += len(batch.entries)
+        except Exception as failure:
+            self._failure = failure
+        finally:
+            self._wake()
+
+    def _take(self) -> Batch | None:
+        with self._lock:
+            self._is_sending = bool(self._waiting)
+            return self._waiting.popleft() if self._waiting else None
+
+    def _wake(self) -> None:
+        self._progress.set()
+        self._progress.clear()

@@ -1,0 +1,77 @@
+import { setImmediate as nextTurn } from "node:timers/promises";
+import type { Appender } from "./appender.js";
+import { type Encoded, encode, type NewRecord } from "./model.js";
+
+const batchBytes = 4 << 20;
+const mostWaiting = 4;
+
+interface Batch {
+  entries: Encoded["fields"][];
+  size: number;
+}
+
+/** Appends many records in order, in batches. It stops at its first failure, so what is saved has no gaps. */
+export class Producer {
+  readonly #appender: Appender;
+  readonly #waiting: Batch[] = [];
+  readonly #watchers: (() => void)[] = [];
+  #offered = 0;
+  #saved = 0;
+  #isSending = false;
+  #failure: unknown;
+
+  constructor(appender: Appender) {
+    this.#appender = appender;
+  }
+
+  /** How many of the first records are known to be saved. After Unknown, some of the next may be too. */
+  get saved(): number {
+    return this.#saved;
+  }
+
+  /** Queues the record at once, so the order is that of the calls. Await it, which holds you back while the queue is long. */
+  async send(record: NewRecord): Promise<void> {
+    if (this.#failure) throw this.#failure;
+    const { fields, size } = encode(record);
+    const last = this.#waiting.at(-1);
+    if (last && last.size + size <= batchBytes) {
+      last.entries.push(fields);
+      last.size += size;
+    } else {
+      this.#waiting.push({ entries: [fields], size });
+    }
+    this.#offered++;
+    if (!this.#isSending) void this.#sendAll();
+    while (this.#waiting.length > mostWaiting) await this.#progress();
+  }
+
+  /** Waits until all that was sent is saved. */
+  async flush(): Promise<void> {
+    for (const offered = this.#offered; this.#saved < offered;) await this.#progress();
+  }
+
+  #progress(): Promise<void> {
+    return this.#failure ? Promise.reject(this.#failure) : new Promise((wake) => this.#watchers.push(wake));
+  }
+
+  async #sendAll(): Promise<void> {
+    this.#isSending = true;
+    await nextTurn();
+    try {
+      for (let batch = this.#waiting.shift(); batch; batch = this.#waiting.shift()) {
+        const saving = this.#appender.append({ entries: batch.entries });
+        this.#wake();
+        await saving;
+        this.#saved += batch.entries.length;
+      }
+    } catch (failure) {
+      this.#failure = failure;
+    }
+    this.#isSending = false;
+    this.#wake();
+  }
+
+  #wake(): void {
+    for (const wake of this.#watchers.splice(0)) wake();
+  }
+}
