@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"path/filepath"
 	"reflect"
 	"strconv"
@@ -196,7 +197,9 @@ func TestEachLanguageLogsIn(t *testing.T) {
 		as(settings{URLs: address, CA: authority, User: security.Admin, Password: cluster.Admin().Password}).expect(t, "saved", appending)
 		as(settings{URLs: address, CA: authority, User: security.Admin, Password: "wrong"}).expect(t, "refused unauthenticated", appending)
 		as(settings{URLs: address, User: security.Admin, Password: cluster.Admin().Password}).expect(t, "refused untrusted", appending)
-		if got := as(settings{URLs: address, CA: authority, Token: "a.b.c"}).expect(t, "refused unauthenticated", appending); !strings.Contains(got.Detail, "token") {
+		malformed := filepath.Join(t.TempDir(), "token")
+		must(t, os.WriteFile(malformed, []byte("a.b.c"), 0o600))
+		if got := as(settings{URLs: address, CA: authority, Token: malformed}).expect(t, "refused unauthenticated", appending); !strings.Contains(got.Detail, "token") {
 			t.Errorf("the node saw no token: %s", got.Detail)
 		}
 	})

@@ -35,7 +35,7 @@ type settings struct {
 	URLs     string `json:"urls"`
 	User     string `json:"user,omitempty"`
 	Password string `json:"password,omitempty"`
-	Token    string `json:"token,omitempty"`
+	Token    string `json:"token,omitempty"` // A file, which is read for each request.
 	CA       string `json:"ca,omitempty"`
 	Seconds  int    `json:"timeout,omitempty"`
 }
@@ -60,7 +60,7 @@ type entry struct {
 
 type removal struct{ From, Until uint64 }
 
-// call is one of append, produce, end, read, follow and process. Every read is linearizable.
+// call is one of append, produce, end, read, follow, process, and close, which first gives a producer its records. Every read is linearizable.
 type call struct {
 	ID      int               `json:"id"`
 	Do      string            `json:"do"`
@@ -68,6 +68,9 @@ type call struct {
 	If      map[string]uint64 `json:"if,omitempty"`
 	Key     string            `json:"key,omitempty"` // For idempotency, or a job's name.
 	Streams []string          `json:"streams,omitempty"`
+	Topics  []string          `json:"topics,omitempty"`
+	Since   int64             `json:"since,omitempty"` // A time to start at.
+	Latest  bool              `json:"latest,omitempty"`
 	Prefix  string            `json:"prefix,omitempty"`
 	From    *uint64           `json:"from,omitempty"`
 	Skip    bool              `json:"skip,omitempty"`

@@ -40,6 +40,10 @@ export class Appender {
     // Those ahead end by earlier deadlines.
     if (++this.#busy > mostAtOnce) await new Promise<void>((begin) => this.#waiting.push(begin));
     try {
+      // A try with no time for its answer could only end as unknown.
+      if (performance.now() > deadline) {
+        throw new Refused("busy", `its time ran out behind other appends, of which ${mostAtOnce} are sent at once`);
+      }
       const { index, offset } = await (idempotencyKey === undefined
         ? this.#numbered(fields, deadline)
         : this.cluster.call<Receipt>(appendRequest(fields, { "idempotency-key": idempotencyKey }), deadline));

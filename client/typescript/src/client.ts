@@ -1,7 +1,18 @@
 import { Appender } from "./appender.js";
 import { Cluster, type Settings } from "./cluster.js";
 import { type Handler, runJob } from "./job.js";
-import { asQuery, type Entry, encode, type NewRecord, type Parameters, type Query, type Receipt, refuseOthers } from "./model.js";
+import {
+  asQuery,
+  type Entry,
+  encode,
+  type NewRecord,
+  nameOf,
+  type Parameters,
+  plain,
+  type Query,
+  type Receipt,
+  refuseOthers,
+} from "./model.js";
 import { Producer } from "./producer.js";
 import { entriesOf } from "./reading.js";
 
@@ -23,34 +34,38 @@ export interface JobOptions {
 export class Client {
   readonly #cluster: Cluster;
   readonly #appender: Appender;
+  readonly #sending = new Set<Producer>();
 
   constructor(urls: string | readonly string[], settings: Settings = {}) {
     this.#cluster = new Cluster(urls, settings);
     this.#appender = new Appender(this.#cluster);
   }
 
-  /** Also ends the calls in progress, with Refused, or with Unknown if an append was on its way. */
-  close(): Promise<void> {
-    return this.#cluster.close();
+  /** Flushes the producers, and then ends the calls in progress: with Refused, or with Unknown if an append was on its way. */
+  async close(): Promise<void> {
+    const outcomes = await Promise.allSettled([...this.#sending].map((producer) => producer.flush()));
+    await this.#cluster.close();
+    for (const outcome of outcomes) if (outcome.status === "rejected") throw outcome.reason;
   }
 
   /** Saves the records together, and at most once. */
   async append(records: NewRecord | readonly NewRecord[], options: AppendOptions = {}): Promise<Receipt> {
-    const { ifNextOffsets = {}, idempotencyKey, ...others } = options;
+    const { ifNextOffsets = {}, idempotencyKey, ...others } = plain(options, "an append's options");
     refuseOthers(others, "an append's options");
-    const offsets: [string, number][] = ifNextOffsets instanceof Map ? [...ifNextOffsets] : Object.entries(ifNextOffsets);
-    const conditions = offsets.map(([stream, offset]) => ({ stream, next_offset: BigInt(offset) }));
+    const offsets: [string, number][] =
+      ifNextOffsets instanceof Map ? [...ifNextOffsets] : Object.entries(plain(ifNextOffsets, "ifNextOffsets"));
+    const conditions = offsets.map(([stream, offset]) => ({ stream: nameOf(stream), next_offset: BigInt(offset) }));
     const entries = [records].flat().map((record) => encode(record).fields);
     return this.#appender.append({ entries, if: conditions }, idempotencyKey);
   }
 
   producer(): Producer {
-    return new Producer(this.#appender);
+    return new Producer(this.#appender, this.#sending);
   }
 
   /** Where the streams end, linearizably and at one instant. */
   async nextOffsets(...streams: string[]): Promise<Record<string, number>> {
-    const parameters: Parameters = streams.map((name) => ["stream", name]);
+    const parameters: Parameters = streams.map((name) => ["stream", nameOf(name)]);
     const end = await this.#cluster.call<{ next_offsets: Record<string, number> }>(
       { method: "GET", path: "/v1/end", parameters },
       this.#cluster.deadline(),
@@ -72,7 +87,9 @@ export class Client {
    * Gives the handler each entry, and saves its output exactly once. The cursor of this name keeps the place.
    * The handler may see an entry again. It runs until the query's signal is aborted, the handler throws, or a refusal is final.
    */
-  process(name: string, query: Query | string, handler: Handler, { maxEntries = 1000 }: JobOptions = {}): Promise<never> {
-    return runJob(this.#cluster, name, asQuery(query), handler, maxEntries);
+  async process(name: string, query: Query | string, handler: Handler, options: JobOptions = {}): Promise<never> {
+    const { maxEntries = 1000, ...others } = plain(options, "a job's options");
+    refuseOthers(others, "a job's options");
+    return runJob(this.#cluster, nameOf(name), asQuery(query), handler, maxEntries);
   }
 }

@@ -1,5 +1,6 @@
 // Finds the nodes, and carries a request from one to the next until it has an outcome.
 
+import { addAbortListener, setMaxListeners } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { SecureContextOptions } from "node:tls";
 import { Agent, buildConnector, type Dispatcher } from "undici";
@@ -83,6 +84,10 @@ export class Cluster {
     this.agent = new Agent({ connect: connector(tls), keepAliveTimeout: 15_000 });
   }
 
+  get renewsToken(): boolean {
+    return typeof this.#settings.token === "function";
+  }
+
   deadline(): number {
     return performance.now() + (this.#settings.timeoutMs ?? 0);
   }
@@ -135,6 +140,7 @@ export class Tries {
   #patience = patience.first;
   #failures = 0;
   #untrusted = 0;
+  #hasRenewedToken = false;
 
   constructor(
     private readonly cluster: Cluster,
@@ -146,6 +152,7 @@ export class Tries {
     this.deadline = deadline;
     this.#patience = patience.first;
     this.#failures = this.#untrusted = 0;
+    this.#hasRenewedToken = false;
   }
 
   /** Makes one try, and returns its answer's body if that is a success. */
@@ -183,13 +190,22 @@ export class Tries {
 
   /** Races the answer against the clock, since an abort does not end a request that is still connecting. */
   async #within(limitMs: number, options: Dispatcher.RequestOptions): Promise<Dispatcher.ResponseData> {
-    const overdue = new AbortController();
-    const signal = this.request.signal ? AbortSignal.any([this.request.signal, overdue.signal]) : overdue.signal;
-    const timer = setTimeout(() => overdue.abort(new Unknown("unknown", `${this.#url}: no answer in time`)), limitMs);
+    const { signal } = this.request;
+    signal?.throwIfAborted();
+    const ending = new AbortController();
+    const timer = setTimeout(() => ending.abort(new Unknown("unknown", `${this.#url}: no answer in time`)), limitMs);
+    // AbortSignal.any would keep every try for as long as a job's signal lives.
+    if (signal) setMaxListeners(0, signal);
+    const listener = signal && addAbortListener(signal, () => ending.abort(signal.reason));
+    const stopListening = () => listener?.[Symbol.dispose]();
     try {
-      signal.throwIfAborted();
-      const aborted = new Promise<never>((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
-      return await Promise.race([this.cluster.agent.request({ ...options, signal }), aborted]);
+      const aborted = new Promise<never>((_, reject) => ending.signal.addEventListener("abort", () => reject(ending.signal.reason)));
+      const response = await Promise.race([this.cluster.agent.request({ ...options, signal: ending.signal }), aborted]);
+      response.body.once("close", stopListening);
+      return response;
+    } catch (trouble) {
+      stopListening();
+      throw trouble;
     } finally {
       clearTimeout(timer);
     }
@@ -201,8 +217,10 @@ export class Tries {
     const error = this.#classify(trouble);
     this.#isInDoubt ||= error instanceof Unknown && this.request.body !== undefined;
     const { nodes } = this.cluster;
-    const mayPass =
+    let mayPass =
       ["unavailable", "busy", "unknown"].includes(error.reason) || (error.reason === "untrusted" && ++this.#untrusted < nodes.length);
+    // It may have expired during the try.
+    if (error.reason === "unauthenticated" && this.cluster.renewsToken && !this.#hasRenewedToken) mayPass = this.#hasRenewedToken = true;
     if (mayPass) {
       if (nodes[0] === this.#url) nodes.push(...nodes.splice(0, 1));
       if (!error.cause) this.#patience = Math.min(this.#patience * patience.growth, patience.longest);

@@ -17,6 +17,7 @@ interface Listing {
 // After so long the cursor is moved past other streams' entries, which keeps its lag honest.
 const idleAfter = 5000;
 const troublePause = 100;
+const mostBytes = 4 << 20;
 
 export async function runJob(cluster: Cluster, name: string, query: Query, handle: Handler, maxEntries: number): Promise<never> {
   /** Returns undefined after trouble that may pass. */
@@ -37,6 +38,7 @@ export async function runJob(cluster: Cluster, name: string, query: Query, handl
   const selection = parametersOf(query).concat([
     ["cursor", name],
     ["wait", `${idleAfter}ms`],
+    ["limit_bytes", String(mostBytes)],
   ]);
   const create: Request = { method: "PUT", path: `/v1/cursors/${encodeURIComponent(name)}`, parameters: [["position", "0"]] };
   while ((await attempt(create)) === undefined);
@@ -46,6 +48,8 @@ export async function runJob(cluster: Cluster, name: string, query: Query, handl
     if (!read || read.move.to <= read.move.from) continue;
     if (read.removed) await query.onRemoved?.(read.removed);
     const output = read.entries.length > 0 ? await handle(read.entries.map(decode)) : [];
+    // Array.from would take a lone record, or an async generator, for no output at all.
+    if (output != null && !output[Symbol.iterator]) throw new TypeError("a handler returns an array of records, or another iterable");
     const entries = Array.from(output ?? [], (record) => encode(record).fields);
     const move = { ...read.move, generation: BigInt(read.move.generation), from: BigInt(read.move.from), to: BigInt(read.move.to) };
     try {

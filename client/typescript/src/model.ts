@@ -1,3 +1,5 @@
+import { inspect } from "node:util";
+
 /** Text is saved as UTF-8. */
 export type Data = Uint8Array | string | null;
 
@@ -58,7 +60,20 @@ export interface Query {
 export type Parameters = [string, string][];
 
 export function asQuery(query: Query | string): Query {
-  return typeof query === "string" ? { streams: [query] } : query;
+  return typeof query === "string" ? { streams: [query] } : plain(query, "a query");
+}
+
+/** A number, or a promise that was not awaited, has no fields, and so would pass for no condition or no filter. */
+export function plain<Fields extends object>(given: Fields, what: string): Fields {
+  const kind = Object.prototype.toString.call(given).slice("[object ".length, -1);
+  if (kind !== "Object") throw new TypeError(`${what} must be an object, unlike this ${kind}`);
+  return given;
+}
+
+/** Anything else would be turned into the name of another stream. */
+export function nameOf(given: string): string {
+  if (typeof given === "string" && given.isWellFormed()) return given;
+  throw new TypeError(`a name is a string with no lone surrogate, unlike ${inspect(given)}`);
 }
 
 /** A misspelt field would otherwise be passed over, and a condition or a filter with it. */
@@ -87,7 +102,7 @@ export function parametersOf(query: Query): Parameters {
     if (values === undefined) continue;
     if (!Array.isArray(values) || values.length === 0)
       throw new TypeError(`${name}s is an array of one or more: leave it out to read them all`);
-    for (const value of values) parameters.push([name, String(value)]);
+    for (const value of values) parameters.push([name, name === "partition" ? String(value) : nameOf(value)]);
   }
   const single = { prefix, from: fromIndex, from_offset: fromOffset, from_time: fromTime, from_end: fromEnd, linearizable };
   for (const [name, value] of Object.entries({ ...single, skip_removed: onRemoved && true })) {
@@ -111,10 +126,10 @@ function bytesOf(data: Data | undefined): Buffer | null {
 
 export function encode(record: NewRecord): Encoded {
   const framing = 128;
-  const { stream = "", topic, partition, key, value, headers, time, ...others } = record;
+  const { stream = "", topic, partition, key, value, headers, time, ...others } = plain(record, "a record");
   refuseOthers(others, "a record");
   const valueBytes = bytesOf(value);
-  const fields: Encoded["fields"] = { stream, value: valueBytes };
+  const fields: Encoded["fields"] = { stream: nameOf(stream), value: valueBytes };
   let size = framing + stream.length + (topic?.length ?? 0) + (valueBytes?.length ?? 0);
   const keyBytes = bytesOf(key);
   if (keyBytes) {
@@ -123,12 +138,12 @@ export function encode(record: NewRecord): Encoded {
   }
   if (headers) {
     const pairs: (readonly [string, Data])[] = Symbol.iterator in headers ? [...headers] : Object.entries(headers);
-    const list = pairs.map(([name, data]) => ({ name, value: bytesOf(data) }));
+    const list = pairs.map(([name, data]) => ({ name: nameOf(name), value: bytesOf(data) }));
     fields.headers = list;
     for (const header of list) size += framing + header.name.length + (header.value?.length ?? 0);
   }
   if (time !== undefined) fields.time = BigInt(time); // A large number would be encoded as a fraction.
-  if (topic !== undefined) fields.topic = topic;
+  if (topic !== undefined) fields.topic = nameOf(topic);
   if (partition !== undefined) fields.partition = partition;
   return { fields, size };
 }

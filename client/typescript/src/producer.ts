@@ -13,14 +13,16 @@ interface Batch {
 /** Appends many records in order, in batches. It stops at its first failure, so what is saved has no gaps. */
 export class Producer {
   readonly #appender: Appender;
+  readonly #sending: Set<Producer>;
   readonly #waiting: Batch[] = [];
   readonly #watchers: (() => void)[] = [];
   #offered = 0;
   #saved = 0;
-  #isSending = false;
   #failure: unknown;
 
-  constructor(appender: Appender) {
+  /** It is among the sending while it has records on their way. */
+  constructor(appender: Appender, sending: Set<Producer>) {
+    this.#sending = sending;
     this.#appender = appender;
   }
 
@@ -41,7 +43,7 @@ export class Producer {
       this.#waiting.push({ entries: [fields], size });
     }
     this.#offered++;
-    if (!this.#isSending) void this.#sendAll();
+    if (!this.#sending.has(this)) void this.#sendAll();
     while (this.#waiting.length > mostWaiting) await this.#progress();
   }
 
@@ -55,7 +57,7 @@ export class Producer {
   }
 
   async #sendAll(): Promise<void> {
-    this.#isSending = true;
+    this.#sending.add(this);
     await nextTurn();
     try {
       for (let batch = this.#waiting.shift(); batch; batch = this.#waiting.shift()) {
@@ -67,7 +69,7 @@ export class Producer {
     } catch (failure) {
       this.#failure = failure;
     }
-    this.#isSending = false;
+    this.#sending.delete(this);
     this.#wake();
   }
 

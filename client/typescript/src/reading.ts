@@ -63,6 +63,7 @@ async function* itemsOf(cluster: Cluster, query: Query, toEnd: boolean): AsyncGe
 export async function* entriesOf(cluster: Cluster, query: Query, toEnd: boolean): AsyncGenerator<Entry, void> {
   for await (const items of itemsOf(cluster, query, toEnd)) {
     for (const item of items) {
+      query.signal?.throwIfAborted();
       if ("index" in item) yield item;
       else await query.onRemoved?.(item);
     }

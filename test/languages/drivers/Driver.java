@@ -6,8 +6,12 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.BufferedReader;
 import java.io.FileInputStream;
+import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
@@ -53,7 +57,7 @@ public record Driver(Client log, JsonNode call) {
       builder.password(settings.path("user").asText(), settings.path("password").asText());
     }
     if (settings.has("token")) {
-      builder.token(settings.path("token")::asText);
+      builder.token(() -> contentsOf(settings.path("token").asText()));
     }
     if (settings.has("timeout")) {
       builder.timeout(Duration.ofSeconds(settings.path("timeout").asLong()));
@@ -69,6 +73,14 @@ public record Driver(Client log, JsonNode call) {
       builder.tls(tls);
     }
     return builder.build();
+  }
+
+  private static String contentsOf(String file) {
+    try {
+      return Files.readString(Path.of(file));
+    } catch (IOException cause) {
+      throw new UncheckedIOException(cause);
+    }
   }
 
   private void say(Map<String, Object> fields) {
@@ -106,6 +118,12 @@ public record Driver(Client log, JsonNode call) {
           say(Map.of("saved", producer.saved()));
         }
       }
+      case "close" -> {
+        Producer producer = log.producer();
+        records().forEach(producer::send);
+        log.close();
+        producer.flush();
+      }
       case "end" -> {
         return new Receipt(0, log.nextOffsets(streams()).get(streams()[0]));
       }
@@ -128,6 +146,8 @@ public record Driver(Client log, JsonNode call) {
 
   private Query query() {
     Query query = call.has("streams") ? Query.streams(streams()) : call.has("prefix") ? Query.prefix(call.get("prefix").asText()) : Query.wholeLog();
+    query = call.has("topics") ? Query.topics(JSON.convertValue(call.get("topics"), String[].class)) : query;
+    query = call.has("since") ? query.fromTime(call.get("since").asLong()) : call.has("latest") ? query.fromEnd() : query;
     query = call.has("from") ? query.fromIndex(call.get("from").asLong()) : query;
     return (call.has("skip") ? query.onRemoved(removal -> say(Map.of("removed", removal))) : query).linearizable();
   }

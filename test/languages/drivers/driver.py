@@ -8,6 +8,7 @@ import threading
 import time
 from base64 import b64decode, b64encode
 from dataclasses import asdict
+from pathlib import Path
 from typing import Any
 
 from tideline import AsyncClient, Client, ConditionFailed, Entry, Query, Record, Refused, Removal, TidelineError
@@ -43,8 +44,16 @@ def query_of(call: Json) -> Query:
     def tell(removal: Removal) -> None:
         say(call, removed={"from": removal.start, "until": removal.until})
 
-    on_removed = tell if call.get("skip") else None
-    return Query(call.get("streams"), prefix=call.get("prefix"), from_index=call.get("from"), linearizable=True, on_removed=on_removed)
+    return Query(
+        call.get("streams"),
+        topics=call.get("topics"),
+        prefix=call.get("prefix"),
+        from_index=call.get("from"),
+        from_time=call.get("since"),
+        from_end=call.get("latest", False),
+        linearizable=True,
+        on_removed=tell if call.get("skip") else None,
+    )
 
 
 def tell_entry(call: Json, entry: Entry) -> None:
@@ -75,6 +84,12 @@ def plain(log: Client, call: Json) -> None:
                             producer.send(record)
                 finally:
                     say(call, saved=producer.saved)
+            case "close":
+                producer = log.producer()
+                for record in records_of(call):
+                    producer.send(record)
+                log.close()
+                producer.flush()
             case "end":
                 result = {"offset": log.next_offsets(*call["streams"])[call["streams"][0]]}
             case "read" | "follow":
@@ -104,6 +119,12 @@ async def concurrent(log: AsyncClient, call: Json) -> None:
                             await producer.send(record)
                 finally:
                     say(call, saved=producer.saved)
+            case "close":
+                producer = log.producer()
+                for record in records_of(call):
+                    await producer.send(record)
+                await log.close()
+                await producer.flush()
             case "end":
                 result = {"offset": (await log.next_offsets(*call["streams"]))[call["streams"][0]]}
             case "read" | "follow":
@@ -120,6 +141,8 @@ settings = json.loads(input())
 urls = settings.pop("urls")
 if "ca" in settings:
     settings["tls"] = ssl.create_default_context(cafile=settings.pop("ca"))
+if "token" in settings:
+    settings["token"] = Path(settings["token"]).read_text
 if sys.argv[1] == "plain":
     with Client(urls, **settings) as client:
         for line in sys.stdin:

@@ -17,7 +17,10 @@ interface Call {
   if?: Record<string, number>;
   key?: string;
   streams?: string[];
+  topics?: string[];
   prefix?: string;
+  since?: number;
+  latest?: boolean;
   from?: number;
   skip?: boolean;
   into?: string;
@@ -31,7 +34,8 @@ async function carryOut(log: Client, call: Call, say: (fields: object) => void):
   const records = (call.records ?? []).map(({ stream, key, value, time, headers }): NewRecord => {
     return { stream, key: unbase(key), value: unbase(value), time, headers: headers?.map((header) => [header.name, unbase(header.value)]) };
   });
-  const query: Query = { streams: call.streams, prefix: call.prefix, fromIndex: call.from, linearizable: true };
+  const { streams, topics, prefix } = call;
+  const query: Query = { streams, topics, prefix, fromIndex: call.from, fromTime: call.since, fromEnd: call.latest, linearizable: true };
   if (call.skip) query.onRemoved = (removed) => say({ removed });
   const times = call.times ?? 1;
   switch (call.do) {
@@ -45,6 +49,13 @@ async function carryOut(log: Client, call: Call, say: (fields: object) => void):
       } finally {
         say({ saved: producer.saved });
       }
+      return;
+    }
+    case "close": {
+      const producer = log.producer();
+      for (const record of records) await producer.send(record);
+      await log.close();
+      await producer.flush();
       return;
     }
     case "end":
@@ -77,7 +88,8 @@ for await (const line of createInterface({ input: process.stdin })) {
   if (client) {
     void answer(client, JSON.parse(line));
   } else {
-    const { urls, ca, timeout, ...login } = JSON.parse(line);
+    const { urls, ca, timeout, token, ...login } = JSON.parse(line);
+    if (token) login.token = () => readFileSync(token, "utf8");
     client = new Client(urls, { ...login, timeoutMs: timeout && timeout * 1000, tls: ca && { ca: readFileSync(ca) } });
   }
 }

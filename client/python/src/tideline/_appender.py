@@ -44,6 +44,8 @@ class Appender:
             raise ValueError("an idempotency key is ASCII with no spaces, since it travels in a header")
         deadline = self._cluster.deadline()
         async with self._places:  # Those ahead end by earlier deadlines.
+            if monotonic() > deadline:  # A try with no time for its answer could only end as unknown.
+                raise Refused("busy", f"its time ran out behind other appends, of which {MOST_AT_ONCE} are sent at once")
             if idempotency_key is None:
                 answer = await self._numbered(fields, deadline)
             else:

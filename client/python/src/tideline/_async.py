@@ -31,6 +31,7 @@ class AsyncClient:
     def __init__(self, urls: str | Sequence[str], **settings: Unpack[Settings]) -> None:
         self._cluster = Cluster(urls, **settings)
         self._appender = Appender(self._cluster)
+        self._sending: set[Batcher] = set()
 
     async def __aenter__(self) -> Self:
         return self
@@ -39,7 +40,13 @@ class AsyncClient:
         await self.close()
 
     async def close(self) -> None:
-        await self._cluster.close()
+        """Flushes the producers, and then ends the calls in progress: with Refused, or with Unknown if an append was on its way."""
+        try:
+            for outcome in await asyncio.gather(*(batcher.flush() for batcher in self._sending.copy()), return_exceptions=True):
+                if outcome:
+                    raise outcome
+        finally:
+            await self._cluster.close()
 
     async def append(
         self, *records: Record, if_next_offsets: Mapping[str, int] | None = None, idempotency_key: str | None = None
@@ -49,11 +56,13 @@ class AsyncClient:
         With an idempotency_key, that also holds for a repeat of the call within a day, by any process of this user.
         An append that is cancelled may still be saved.
         """
+        if not isinstance(if_next_offsets, Mapping | None):
+            raise TypeError(f"if_next_offsets maps streams to offsets, unlike {if_next_offsets!r}")
         conditions = [{"stream": stream, "next_offset": offset} for stream, offset in (if_next_offsets or {}).items()]
         return await self._appender.append({"entries": [encode(record)[0] for record in records], "if": conditions}, idempotency_key)
 
     def producer(self) -> "AsyncProducer":
-        return AsyncProducer(Batcher(self._appender, asyncio.get_running_loop()))
+        return AsyncProducer(Batcher(self._appender, self._sending, asyncio.get_running_loop()))
 
     async def next_offsets(self, *streams: str) -> dict[str, int]:
         """Where the streams end, linearizably and at one instant."""

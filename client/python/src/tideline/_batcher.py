@@ -6,6 +6,7 @@ from collections import deque
 from dataclasses import dataclass, field
 
 from ._appender import Appender
+from ._errors import Refused
 from ._model import Json
 
 BATCH_BYTES = 4 << 20
@@ -21,14 +22,15 @@ class Batch:
 class Batcher:
     """Any thread may call offer, so a blocking producer goes to the event loop once for a batch, and not for each record."""
 
-    def __init__(self, appender: Appender, loop: asyncio.AbstractEventLoop) -> None:
+    def __init__(self, appender: Appender, sending: set["Batcher"], loop: asyncio.AbstractEventLoop) -> None:
+        """It is among the sending while it has records on their way."""
         self.saved = 0
         self._appender = appender
         self._loop = loop
         self._lock = threading.Lock()
         self._waiting: deque[Batch] = deque()
         self._offered = 0
-        self._is_sending = False
+        self._sending = sending
         self._failure: BaseException | None = None
         self._sender: asyncio.Task[None] | None = None
         self._progress = asyncio.Event()
@@ -46,8 +48,8 @@ class Batcher:
             batch.entries.append(entry)
             batch.size += size
             self._offered += 1
-            if not self._is_sending:
-                self._is_sending = True
+            if self not in self._sending:
+                self._sending.add(self)
                 self._loop.call_soon_threadsafe(self._start)
         return True
 
@@ -62,6 +64,11 @@ class Batcher:
                 raise self._failure
             await self._progress.wait()
 
+    def check_saved(self) -> None:
+        """Stands in for flush once the event loop has ended."""
+        if self.saved < self._offered:
+            raise self._failure or Refused("closed", "the client has been closed")
+
     def _start(self) -> None:
         self._sender = self._loop.create_task(self._send())
 
@@ -72,14 +79,18 @@ class Batcher:
                 await self._appender.append({"entries": batch.entries})
                 self.saved += len(batch.entries)
         except Exception as failure:
-            self._failure = failure
+            with self._lock:
+                self._failure = failure
+                self._sending.remove(self)
         finally:
             self._wake()
 
     def _take(self) -> Batch | None:
         with self._lock:
-            self._is_sending = bool(self._waiting)
-            return self._waiting.popleft() if self._waiting else None
+            if self._waiting:
+                return self._waiting.popleft()
+            self._sending.remove(self)
+            return None
 
     def _wake(self) -> None:
         self._progress.set()

@@ -3,7 +3,10 @@
 import asyncio
 import os
 import threading
+import weakref
 from collections.abc import Callable, Coroutine, Generator, Iterable, Mapping, Sequence
+from concurrent.futures import Future, wait
+from contextlib import closing
 from functools import partial
 from typing import Any, Self, TypeVar, Unpack
 
@@ -17,6 +20,24 @@ from ._reading import pages
 T = TypeVar("T")
 
 
+def _serve(loop: asyncio.AbstractEventLoop, client: AsyncClient, stop: asyncio.Event, ended: Future[None]) -> None:
+    async def until_stopped() -> None:
+        await stop.wait()
+        try:
+            await client.close()
+        finally:
+            while others := asyncio.all_tasks() - {asyncio.current_task()}:
+                await asyncio.wait(others)
+            await loop.shutdown_asyncgens()
+
+    try:
+        with closing(loop):
+            loop.run_until_complete(until_stopped())
+        ended.set_result(None)
+    except Exception as failure:
+        ended.set_exception(failure)
+
+
 class Client:
     """A cluster's client, which any number of threads may share. Its methods are those of AsyncClient, and block."""
 
@@ -26,8 +47,12 @@ class Client:
         self._process = os.getpid()
         self._lock = threading.Lock()
         self._is_closed = False
-        self._thread = threading.Thread(target=self._loop.run_forever, name="tideline", daemon=True)
-        self._thread.start()
+        self._ended: Future[None] = Future()
+        stop = asyncio.Event()
+        threading.Thread(target=_serve, args=(self._loop, self._client, stop, self._ended), name="tideline", daemon=True).start()
+        # A client that is dropped gives back its thread and its connections too.
+        self._stop = weakref.finalize(self, self._loop.call_soon_threadsafe, stop.set)
+        self._stop.atexit = False
 
     def __enter__(self) -> Self:
         return self
@@ -36,21 +61,12 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Also ends the calls of other threads, with Refused, or with Unknown if an append was on its way."""
         with self._lock:
             if self._is_closed or os.getpid() != self._process:
                 return
             self._is_closed = True
-        asyncio.run_coroutine_threadsafe(self._wind_down(), self._loop).result()
-        self._loop.call_soon_threadsafe(self._loop.stop)
-        self._thread.join()
-        self._loop.close()
-
-    async def _wind_down(self) -> None:
-        await self._client.close()
-        while others := asyncio.all_tasks() - {asyncio.current_task()}:
-            await asyncio.wait(others)
-        await self._loop.shutdown_asyncgens()
+        self._stop()
+        self._ended.result()
 
     def _check_usable(self) -> None:
         if os.getpid() != self._process:
@@ -72,7 +88,7 @@ class Client:
         return self._run(lambda: self._client.append(*records, if_next_offsets=if_next_offsets, idempotency_key=idempotency_key))
 
     def producer(self) -> "Producer":
-        return Producer(self, Batcher(self._client._appender, self._loop))
+        return Producer(self, Batcher(self._client._appender, self._client._sending, self._loop))
 
     def next_offsets(self, *streams: str) -> dict[str, int]:
         return self._run(lambda: self._client.next_offsets(*streams))
@@ -127,4 +143,10 @@ class Producer:
             self._client._run(self._batcher.room)
 
     def flush(self) -> None:
-        self._client._run(self._batcher.flush)
+        try:
+            self._client._run(self._batcher.flush)
+        except Refused:
+            if not self._client._is_closed:
+                raise
+            wait([self._client._ended])  # The records may have been saved all the same.
+            self._batcher.check_saved()

@@ -5,7 +5,8 @@ import json
 import random
 import ssl
 from base64 import b64encode
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
 from time import monotonic
 
@@ -62,25 +63,29 @@ class Cluster:
         self.timeout = timeout
         self.identity: str | None = None
         self._basic = user and "Basic " + b64encode(f"{user}:{password}".encode()).decode()
-        self._token = token
+        self.token = token
         self._tls = tls
         self._discovers = discover
         self._discovered_at = monotonic() - MEMBERS_LAST
         self._session: aiohttp.ClientSession | None = None
-        self._is_closed = False
+        self.is_closed = False
+        self.answers: set[aiohttp.ClientResponse] = set()
+        """Those that are being read. Closing the session would leave their readers waiting for ever."""
 
     def deadline(self) -> float:
         return monotonic() + self.timeout
 
     def session(self) -> aiohttp.ClientSession:
-        if self._is_closed:
+        if self.is_closed:
             raise Refused("closed", "the client has been closed")
         if self._session is None:
             self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, ssl=self._tls or True))
         return self._session
 
     async def close(self) -> None:
-        self._is_closed = True
+        self.is_closed = True
+        for response in list(self.answers):
+            response.close()
         if self._session:
             await self._session.close()
 
@@ -88,8 +93,11 @@ class Cluster:
         headers = {CLUSTER_HEADER: self.identity} if self.identity else {}
         if self._basic:
             headers["Authorization"] = self._basic
-        elif self._token:
-            headers["Authorization"] = "Bearer " + (self._token() if callable(self._token) else self._token).strip()
+        elif self.token:
+            try:
+                headers["Authorization"] = "Bearer " + (self.token() if callable(self.token) else self.token).strip()
+            except Exception as cause:
+                raise Refused("unauthenticated", f"there is no token: {cause!r}") from cause
         return headers
 
     async def discover(self, deadline: float) -> None:
@@ -111,7 +119,7 @@ class Cluster:
         tries = Tries(self, request, deadline)
         while True:
             try:
-                async with await tries.send() as response:
+                async with tries.send() as response:
                     answer: Json = json.loads(await response.read())
                     return answer
             except TROUBLE as trouble:
@@ -133,9 +141,21 @@ class Tries:
         self._patience = FIRST_PATIENCE
         self._failures = 0
         self._untrusted = 0
+        self._may_renew_token = callable(self._cluster.token)
 
-    async def send(self) -> aiohttp.ClientResponse:
-        """Makes one try, and returns its answer if that is a success."""
+    @asynccontextmanager
+    async def send(self) -> AsyncIterator[aiohttp.ClientResponse]:
+        """Makes one try, and gives its answer if that is a success."""
+        async with await self._ask() as response:
+            if self._cluster.is_closed:
+                response.close()
+            self._cluster.answers.add(response)
+            try:
+                yield response
+            finally:
+                self._cluster.answers.remove(response)
+
+    async def _ask(self) -> aiohttp.ClientResponse:
         cluster, request = self._cluster, self._request
         self._url = cluster.nodes[0]
         patience = min(self._patience + len(request.body or b"") / SLOW_BYTES_PER_SECOND, max(self._deadline - monotonic(), 0.01))
@@ -169,6 +189,8 @@ class Tries:
         self._is_in_doubt |= isinstance(error, Unknown) and self._request.body is not None
         nodes = self._cluster.nodes
         may_pass = error.reason in ("unavailable", "busy", "unknown") or (error.reason == "untrusted" and self._untrusted < len(nodes))
+        if error.reason == "unauthenticated" and self._may_renew_token:  # It may have expired during the try.
+            may_pass, self._may_renew_token = True, False
         if may_pass:
             if nodes[0] == self._url:
                 nodes.append(nodes.pop(0))
@@ -182,7 +204,7 @@ class Tries:
             error = Unknown("unknown", f"an earlier try may have been saved, and the last was refused as {error}")
         elif not self._is_in_doubt and isinstance(error, Unknown):
             error = Refused("unavailable" if may_pass else error.reason, error.detail)
-        raise error from (None if isinstance(trouble, TidelineError) else trouble)
+        raise error from (trouble.__cause__ if isinstance(trouble, TidelineError) else trouble)
 
     def _classify(self, trouble: Exception) -> TidelineError:
         if isinstance(trouble, TidelineError):

@@ -12,6 +12,7 @@ from ._model import Json, Page, Query, Record, decode_entry, decode_removal, enc
 # After so long the cursor is moved past other streams' entries, which keeps its lag honest.
 IDLE_AFTER = 5
 TROUBLE_PAUSE = 0.1
+MOST_BYTES = 4 << 20
 
 
 class Job:
@@ -20,7 +21,7 @@ class Job:
             raise ValueError("max_entries is at least 1")
         self._cluster = cluster
         self._name = name
-        self._parameters = [*parameters_of(query), ("cursor", name), ("wait", f"{IDLE_AFTER}s")]
+        self._parameters = [*parameters_of(query), ("cursor", name), ("wait", f"{IDLE_AFTER}s"), ("limit_bytes", str(MOST_BYTES))]
         self._max_entries = self._limit = max_entries
         self._has_cursor = False
         self._move: Json = {}

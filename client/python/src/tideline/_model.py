@@ -81,6 +81,8 @@ Page = list[Entry | Removal]
 
 
 def as_query(query: Query | str) -> Query:
+    if not isinstance(query, Query | str):
+        raise TypeError(f"give a Query or one stream's name, and not {query!r}")
     return Query(query) if isinstance(query, str) else query
 
 
@@ -90,6 +92,8 @@ def parameters_of(query: Query) -> Parameters:
         values = [given] if isinstance(given, str) else list(given or ())
         if given is not None and not values:
             raise ValueError(f"the query has an empty list of {name}s: leave it out to read them all")
+        if name != "partition" and not all(isinstance(value, str) for value in values):
+            raise TypeError(f"a {name}'s name is a str, unlike those of {given!r}")
         parameters += [(name, str(value)) for value in values]
     single = {
         "prefix": query.prefix,
@@ -121,6 +125,8 @@ def _bytes(data: Data) -> bytes | None:
 
 def encode(record: Record) -> tuple[Json, int]:
     """Returns the record's fields for an append, and somewhat more than the bytes that it takes there."""
+    if not isinstance(record, Record):
+        raise TypeError(f"expected a Record, and not a {type(record).__name__}")
     framing = 128
     value = _bytes(record.value)
     fields: Json = {"stream": record.stream, "value": value}

@@ -18,7 +18,7 @@ async def pages(cluster: Cluster, query: Query, *, to_end: bool) -> AsyncGenerat
     while True:
         await cluster.discover(deadline())
         try:
-            async with await tries.send() as response:
+            async with tries.send() as response:
                 arrived = bytearray()
                 async for chunk in response.content.iter_any():
                     arrived += chunk

@@ -348,6 +348,7 @@ paths:
           schema: {type: boolean}
         - {name: until, in: query, schema: {$ref: "#/components/schemas/Number"}, description: The index to stop before.}
         - {name: limit, in: query, schema: {$ref: "#/components/schemas/Number"}, description: The most entries to give.}
+        - {name: limit_bytes, in: query, schema: {$ref: "#/components/schemas/Number"}, description: "Stop after the entry with which keys, values and headers reach so many bytes."}
         - {name: wait, in: query, schema: {type: string}, description: "If there is no entry to give, wait up to so long for one, such as 5s. At most 5m."}
         - {name: text, in: query, schema: {type: boolean}, description: "Give only the values, one a line. It needs HTTP/1.1."}
         - $ref: "#/components/parameters/timeout"

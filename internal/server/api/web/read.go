@@ -123,6 +123,7 @@ type listing struct {
 	start dateLine
 	until wire.Index
 	left  uint64 // How many more entries the client wants.
+	room  uint64 // And how many more bytes of them.
 
 	part      bytes.Buffer
 	begun     bool
@@ -137,6 +138,7 @@ func (v *visit) read() error {
 	l := &listing{
 		visit: v,
 		until: wire.Index(asBound(optional(v, "until", asNumber))), left: asBound(optional(v, "limit", asNumber)),
+		room: asBound(optional(v, "limit_bytes", asNumber)),
 	}
 	if text := optional(v, "text", asFlag); orZero(text) {
 		v.answerType = typeText // The URL outranks Accept, which many libraries send unasked.
@@ -281,6 +283,9 @@ func (l *listing) add(entries *wire.Entries) error {
 			return errEnough
 		}
 		l.left--
+		if l.room -= min(l.room, uint64(entry.Size())); l.room == 0 {
+			l.left = 0
+		}
 		if l.answerType == typeText {
 			l.part.Write(entry.Value)
 			l.part.WriteByte('\n')

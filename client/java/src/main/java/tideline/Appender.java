@@ -58,6 +58,9 @@ final class Appender {
       throw RefusedException.interrupted(cause);
     }
     try {
+      if (System.nanoTime() - deadline > 0) { // A try with no time for its answer could only end as unknown.
+        throw new RefusedException("busy", "its time ran out behind other appends, of which " + MOST_AT_ONCE + " are sent at once", null);
+      }
       JsonNode answer;
       if (idempotencyKey == null) {
         answer = numbered(records, conditions, deadline);

@@ -7,6 +7,8 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -27,6 +29,7 @@ public final class Client implements AutoCloseable {
 
   private final Cluster cluster;
   private final Appender appender;
+  private final Set<Producer> sending = ConcurrentHashMap.newKeySet();
 
   private Client(Cluster cluster) {
     this.cluster = cluster;
@@ -57,7 +60,7 @@ public final class Client implements AutoCloseable {
   }
 
   public Producer producer() {
-    return new Producer(appender, SENDERS);
+    return new Producer(appender, SENDERS, sending);
   }
 
   /** Where the streams end, linearizably and at one instant. */
@@ -95,16 +98,28 @@ public final class Client implements AutoCloseable {
     new Job(cluster, name, query, handler, maxEntries).run();
   }
 
-  /** Calls in progress make no further try, and reads and jobs end within seconds. */
+  /** Flushes the producers. Then calls in progress make no further try, and reads and jobs end within seconds. */
   @Override
   public void close() {
+    RuntimeException failure = null;
+    for (Producer producer : List.copyOf(sending)) {
+      try {
+        producer.flush();
+      } catch (RuntimeException trouble) {
+        failure = failure == null ? trouble : failure;
+      }
+    }
     cluster.isClosed = true;
+    if (failure != null) {
+      throw failure;
+    }
   }
 
   /** The settings of a client. */
   public static final class Builder {
     private final List<String> urls;
     private Supplier<String> authorization;
+    private boolean renewsToken;
     private SSLContext tls;
     private Duration timeout = Duration.ofSeconds(30);
     private boolean discovers = true;
@@ -116,12 +131,14 @@ public final class Client implements AutoCloseable {
     public Builder password(String user, String password) {
       String basic = "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(UTF_8));
       authorization = () -> basic;
+      renewsToken = false;
       return this;
     }
 
     /** It is asked for each request, so it can renew the token. */
     public Builder token(Supplier<String> token) {
       authorization = () -> "Bearer " + token.get().strip();
+      renewsToken = true;
       return this;
     }
 
@@ -147,7 +164,7 @@ public final class Client implements AutoCloseable {
     }
 
     public Client build() {
-      return new Client(new Cluster(urls, authorization, tls, timeout, discovers));
+      return new Client(new Cluster(urls, authorization, renewsToken, tls, timeout, discovers));
     }
   }
 }

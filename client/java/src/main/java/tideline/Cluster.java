@@ -14,10 +14,12 @@ import javax.net.ssl.SSLContext;
 /** Finds the nodes, and carries a request from one to the next until it has an outcome. */
 final class Cluster {
   static final ObjectMapper JSON = new ObjectMapper();
+  static final Duration FOREVER = Duration.ofDays(36_500);
   private static final long MEMBERS_LAST_NANOS = Duration.ofMinutes(1).toNanos();
 
   final HttpClient http;
   final Supplier<String> authorization;
+  final boolean renewsToken;
   volatile String identity;
   volatile boolean isClosed;
 
@@ -28,7 +30,7 @@ final class Cluster {
   private final boolean discovers;
   private volatile long discoveredAt = System.nanoTime() - MEMBERS_LAST_NANOS;
 
-  Cluster(List<String> urls, Supplier<String> authorization, SSLContext tls, Duration timeout, boolean discovers) {
+  Cluster(List<String> urls, Supplier<String> authorization, boolean renewsToken, SSLContext tls, Duration timeout, boolean discovers) {
     seeds = urls.stream().map(url -> url.strip().replaceAll("/+$", "")).toList();
     scheme = seeds.stream().allMatch(url -> url.startsWith("https://")) ? "https://" : "http://";
     if (seeds.isEmpty() || !seeds.stream().allMatch(url -> url.startsWith(scheme))) {
@@ -42,7 +44,8 @@ final class Cluster {
     HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
     http = (tls == null ? builder : builder.sslContext(tls)).build();
     this.authorization = authorization;
-    this.timeout = timeout;
+    this.renewsToken = renewsToken;
+    this.timeout = timeout.compareTo(FOREVER) < 0 ? timeout : FOREVER;
     this.discovers = discovers;
   }
 
@@ -66,12 +69,14 @@ final class Cluster {
   }
 
   /** Also finds a wrong address or password with a read, so that those never leave an append unknown. */
-  void discover(long deadline) {
+  void discover(long deadline, Request reason) {
     if (System.nanoTime() - discoveredAt < MEMBERS_LAST_NANOS) {
       return;
     }
     List<String> known = new ArrayList<>(seeds);
-    for (JsonNode member : carry(new Request("GET", "/v1/status"), deadline).path("members")) {
+    Request status = new Request("GET", "/v1/status");
+    status.isAbandoned = reason.isAbandoned;
+    for (JsonNode member : carry(status, deadline).path("members")) {
       if (discovers && !member.path("http").asText().isEmpty()) {
         known.add(scheme + member.path("http").asText());
       }
@@ -85,7 +90,7 @@ final class Cluster {
   }
 
   JsonNode call(Request request, long deadline) {
-    discover(deadline);
+    discover(deadline, request);
     return carry(request, deadline);
   }
 

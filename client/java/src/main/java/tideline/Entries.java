@@ -1,14 +1,11 @@
 package tideline;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 
 /** The entries of a read, in the log's order. If a node fails, it goes on from the last one at another. Close it if you stop early. */
 public final class Entries implements Iterator<Entry>, Iterable<Entry>, AutoCloseable {
-  private static final long FOREVER_NANOS = Duration.ofDays(36_500).toNanos();
-
   private final Cluster cluster;
   private final Query query;
   private final boolean toEnd;
@@ -23,6 +20,7 @@ public final class Entries implements Iterator<Entry>, Iterable<Entry>, AutoClos
     this.query = query;
     this.toEnd = toEnd;
     request = new Request("GET", "/v1/follow").with(query).with("to_end", toEnd);
+    request.isAbandoned = () -> hasEnded;
   }
 
   @Override
@@ -69,13 +67,23 @@ public final class Entries implements Iterator<Entry>, Iterable<Entry>, AutoClos
   }
 
   private long deadline() {
-    return toEnd || cluster.identity == null ? cluster.deadline() : System.nanoTime() + FOREVER_NANOS;
+    return toEnd || cluster.identity == null ? cluster.deadline() : System.nanoTime() + Cluster.FOREVER.toNanos();
+  }
+
+  private void discover() {
+    try {
+      cluster.discover(deadline(), request);
+    } catch (RefusedException refusal) {
+      if (!hasEnded) {
+        throw refusal;
+      }
+    }
   }
 
   /** Returns an entry, a removal, or null once the read has ended. */
   private Object nextItem() {
     if (tries == null) {
-      cluster.discover(deadline());
+      discover();
       tries = new Tries(cluster, request, deadline());
     }
     tries.renew(deadline()); // The caller may have taken any time over the last one.
@@ -83,7 +91,7 @@ public final class Entries implements Iterator<Entry>, Iterable<Entry>, AutoClos
       try {
         Lines open = lines;
         if (open == null) {
-          cluster.discover(deadline());
+          discover();
           lines = open = tries.send();
         }
         Object item = hasEnded ? null : nextEvent(open);

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 
 /** Reads from a cursor, and saves the output together with the cursor's move. See docs/cursors.md. */
@@ -13,6 +14,7 @@ record Job(Cluster cluster, String name, Query query, Function<List<Entry>, List
   // After so long the cursor is moved past other streams' entries, which keeps its lag honest.
   private static final Duration IDLE_AFTER = Duration.ofSeconds(5);
   private static final long TROUBLE_PAUSE_MILLIS = 100;
+  private static final int MOST_BYTES = 4 << 20;
 
   void run() throws InterruptedException {
     Request create = new Request("PUT", "/v1/cursors/" + Request.escape(name)).with("position", 0);
@@ -20,11 +22,11 @@ record Job(Cluster cluster, String name, Query query, Function<List<Entry>, List
       continue;
     }
     for (int limit = maxEntries; ; ) {
-      Request request = new Request("GET", "/v1/read").with(query).with("cursor", name).with("limit", limit);
+      Request request = new Request("GET", "/v1/read").with(query).with("cursor", name).with("limit", limit).with("limit_bytes", MOST_BYTES);
       request.held = IDLE_AFTER;
       JsonNode read = attempt(request.with("wait", IDLE_AFTER.toSeconds() + "s"));
       if (read != null && read.at("/move/to").asLong() > read.at("/move/from").asLong()) {
-        limit = handle(read) ? Math.min(limit + limit / 16 + 1, maxEntries) : read.path("entries").size() / 2;
+        limit = handle(read) ? limit + Math.min(limit / 16 + 1, maxEntries - limit) : read.path("entries").size() / 2;
       }
     }
   }
@@ -36,7 +38,7 @@ record Job(Cluster cluster, String name, Query query, Function<List<Entry>, List
     }
     List<Entry> entries = new ArrayList<>();
     read.path("entries").forEach(entry -> entries.add(Entry.of(entry)));
-    List<NewRecord> output = entries.isEmpty() ? List.of() : handler.apply(entries);
+    List<NewRecord> output = entries.isEmpty() ? List.of() : Objects.requireNonNull(handler.apply(entries), "the handler's output");
     try {
       // It needs no number, since only one try can move the cursor. Whatever became of it, the cursor says what to read next.
       attempt(Appender.request(output, Map.of("moves", List.of(read.get("move")))));

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 
 /** Appends many records in order, in batches. It stops at its first failure, so what is saved has no gaps. */
@@ -14,14 +15,16 @@ public final class Producer implements AutoCloseable {
 
   private final Appender appender;
   private final Executor senders;
+  private final Set<Producer> sending;
   private final Deque<List<NewRecord>> waiting = new ArrayDeque<>();
   private int lastBatchBytes;
   private long offered;
   private long saved;
-  private boolean isSending;
   private RuntimeException failure;
 
-  Producer(Appender appender, Executor senders) {
+  /** It is among the sending while it has records on their way. */
+  Producer(Appender appender, Executor senders, Set<Producer> sending) {
+    this.sending = sending;
     this.appender = appender;
     this.senders = senders;
   }
@@ -46,11 +49,11 @@ public final class Producer implements AutoCloseable {
         lastBatchBytes = 0;
       }
     }
+    checkFailure(); // One that came during the wait has left room too, and nothing may be sent after it.
     waiting.getLast().add(record);
     lastBatchBytes += record.size;
     offered++;
-    if (!isSending) {
-      isSending = true;
+    if (sending.add(this)) {
       senders.execute(this::sendAll);
     }
   }
@@ -96,6 +99,7 @@ public final class Producer implements AutoCloseable {
     } catch (RuntimeException trouble) {
       synchronized (this) {
         failure = trouble;
+        sending.remove(this);
         notifyAll();
       }
     }
@@ -103,7 +107,9 @@ public final class Producer implements AutoCloseable {
 
   private synchronized List<NewRecord> takeAfter(int justSaved) {
     saved += justSaved;
-    isSending = !waiting.isEmpty();
+    if (waiting.isEmpty()) {
+      sending.remove(this);
+    }
     notifyAll();
     return waiting.poll();
   }

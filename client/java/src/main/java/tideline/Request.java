@@ -6,6 +6,7 @@ import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** What each try of a call sends. */
 final class Request {
@@ -17,6 +18,8 @@ final class Request {
   byte[] body;
   /** How long a node may rightly hold the request. */
   Duration held = Duration.ZERO;
+  /** Once it holds, no further try is made. */
+  BooleanSupplier isAbandoned = () -> false;
 
   Request(String method, String path) {
     this.method = method;

@@ -2,6 +2,7 @@ package tideline;
 
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
@@ -33,6 +34,7 @@ final class Tries {
   private long patience;
   private int failures;
   private int untrusted;
+  private boolean mayRenewToken;
 
   Tries(Cluster cluster, Request request, long deadline) {
     this.cluster = cluster;
@@ -45,11 +47,12 @@ final class Tries {
     patience = FIRST_PATIENCE;
     failures = 0;
     untrusted = 0;
+    mayRenewToken = cluster.renewsToken;
   }
 
   /** Makes one try, and returns its answer's body if that is a success. */
   Lines send() throws IOException, InterruptedException {
-    if (cluster.isClosed) {
+    if (cluster.isClosed || request.isAbandoned.getAsBoolean()) {
       throw new RefusedException("closed", "the client has been closed", null);
     }
     url = cluster.preferred();
@@ -102,6 +105,10 @@ final class Tries {
     TidelineException error = classify(trouble);
     isInDoubt |= request.body != null && (error instanceof UnknownException || trouble instanceof InterruptedException);
     boolean mayPass = error.isFor("unavailable", "busy", "unknown") || error.isFor("untrusted") && ++untrusted < cluster.size();
+    if (error.isFor("unauthenticated") && mayRenewToken) { // It may have expired during the try.
+      mayPass = true;
+      mayRenewToken = false;
+    }
     if (mayPass) {
       cluster.passOver(url);
       if (trouble instanceof HttpTimeoutException || trouble instanceof TidelineException) {
@@ -127,6 +134,12 @@ final class Tries {
     throw error;
   }
 
+  /** A handshake that was merely cut short has the class of one that met a bad certificate. */
+  private static boolean isDropped(Throwable trouble) {
+    return trouble != null
+        && (trouble instanceof SocketException || String.valueOf(trouble.getMessage()).matches("Remote host (terminated|closed).*") || isDropped(trouble.getCause()));
+  }
+
   private TidelineException classify(Exception trouble) {
     String detail = url + ": " + trouble;
     if (trouble instanceof TidelineException own) {
@@ -134,7 +147,7 @@ final class Tries {
     } else if (trouble instanceof InterruptedException interruption) {
       return RefusedException.interrupted(interruption);
     } else if (trouble instanceof SSLHandshakeException) {
-      return new RefusedException("untrusted", detail, trouble);
+      return new RefusedException(isDropped(trouble) ? "unavailable" : "untrusted", detail, trouble);
     } else if (trouble instanceof ConnectException || trouble instanceof HttpConnectTimeoutException) {
       return new RefusedException("unavailable", detail, trouble);
     }
