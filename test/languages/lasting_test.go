@@ -229,3 +229,41 @@ func TestEachLanguageTakesADroppedHandshakeForAnOutage(t *testing.T) {
 		d.expect(t, "refused unavailable", call{Do: "append", Records: one(language, "x")})
 	})
 }
+
+func TestEachLanguagesJobReportsWhatWasRemovedBeforeItCame(t *testing.T) {
+	cluster := localtest.Start(t, local.Options{Replicas: 1})
+	inEachLanguage(t, func(t *testing.T, language string) {
+		d, log := startDriver(t, language, settings{URLs: urlOf(cluster.Node(1))}), goClient(t, cluster)
+		d.expect(t, "saved", call{Do: "append", Records: slices.Concat(one(language, "old"), one(language, "new"))})
+		// The job makes its cursor, and ends at its first output, whose stream has too long a name.
+		job := call{Do: "process", Key: language, Streams: []string{language}, Into: strings.Repeat("x", 2000)}
+		d.expect(t, "refused invalid", job)
+		localtest.Get(log.Trim(t.Context(), language, 1))(t)
+		d.expect(t, "refused gone", job)
+		job.Skip = true
+		if got := d.expect(t, "refused invalid", job); len(got.removals) != 1 {
+			t.Errorf("a job that passed over a removed entry was told %+v", got.removals)
+		}
+	})
+}
+
+// To a client, a restored log is another cluster at the same address.
+func TestEachLanguageKeepsToOneHistory(t *testing.T) {
+	first, second := localtest.Start(t, local.Options{Replicas: 1}), localtest.Start(t, local.Options{Replicas: 1})
+	inEachLanguage(t, func(t *testing.T, language string) {
+		var isRestored atomic.Bool
+		doors := map[bool]*httptest.Server{}
+		for restored, cluster := range map[bool]*local.Cluster{false: first, true: second} {
+			doors[restored] = gateway(t, cluster.Node(1), func(*http.Response) error { return nil })
+		}
+		address := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			doors[isRestored.Load()].Config.Handler.ServeHTTP(response, request)
+		}))
+		t.Cleanup(address.Close)
+		d := startDriver(t, language, settings{URLs: address.URL})
+		d.expect(t, "saved", call{Do: "append", Records: one(language, "x")})
+		isRestored.Store(true)
+		d.expect(t, "refused wrong_cluster", call{Do: "append", Records: one(language, "x")})
+		d.expect(t, "refused wrong_cluster", call{Do: "read", Streams: []string{language}})
+	})
+}
