@@ -267,3 +267,31 @@ func TestEachLanguageKeepsToOneHistory(t *testing.T) {
 		d.expect(t, "refused wrong_cluster", call{Do: "read", Streams: []string{language}})
 	})
 }
+
+func TestEachLanguagesReadFromTheOldestStopsIfARemovalOvertakesIt(t *testing.T) {
+	cluster := localtest.Start(t, local.Options{Replicas: 1})
+	inEachLanguage(t, func(t *testing.T, language string) {
+		log := goClient(t, cluster)
+		var isArmed atomic.Bool
+		door := gateway(t, cluster.Node(1), func(response *http.Response) error {
+			if response.Request.URL.Path != "/v1/follow" || !isArmed.Swap(false) {
+				return nil
+			}
+			defer response.Body.Close()
+			beginning, _ := io.ReadAll(io.LimitReader(response.Body, 10_000)) // A shorter one does as well.
+			response.Body = io.NopCloser(bytes.NewReader(beginning))
+			_, err := log.Trim(t.Context(), language, 150)
+			return err
+		})
+		d, read := startDriver(t, language, settings{URLs: door.URL}), call{Do: "read", Streams: []string{language}}
+		d.expect(t, "saved", call{Do: "produce", Records: one(language, strings.Repeat("x", 600)), Times: 200})
+		localtest.Get(log.Trim(t.Context(), language, 5))(t)
+		isArmed.Store(true)
+		if got := d.expect(t, "refused gone", read).entries; len(got) == 0 || got[0].Offset != 5 {
+			t.Errorf("it should have begun at offset 5, and gave %d entries", len(got))
+		}
+		if got := d.expect(t, "saved", read).entries; len(got) != 50 {
+			t.Errorf("a new read got %d of the 50 that are left", len(got))
+		}
+	})
+}

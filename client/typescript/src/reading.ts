@@ -35,7 +35,10 @@ async function* eventsOf(body: AsyncIterable<Buffer>): AsyncGenerator<Event[]> {
 async function* itemsOf(cluster: Cluster, query: Query, toEnd: boolean): AsyncGenerator<(Entry | Removal)[]> {
   const deadline = () => (toEnd ? cluster.deadline() : Infinity);
   const headers: Record<string, string> = {};
-  const parameters = parametersOf(query).concat([["to_end", String(toEnd)]]);
+  const parameters = parametersOf(query).concat([
+    ["to_end", String(toEnd)],
+    ["no_gaps", "true"],
+  ]);
   const tries = new Tries(cluster, { method: "GET", path: "/v1/follow", parameters, headers, signal: query.signal }, deadline());
   for (;;) {
     await cluster.discover(deadline(), query.signal);

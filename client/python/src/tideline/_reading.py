@@ -13,7 +13,7 @@ async def pages(cluster: Cluster, query: Query, *, to_end: bool) -> AsyncGenerat
     def deadline() -> float:
         return cluster.deadline() if to_end else math.inf
 
-    request = Request("GET", "/v1/follow", [*parameters_of(query), ("to_end", str(to_end))])
+    request = Request("GET", "/v1/follow", [*parameters_of(query), ("to_end", str(to_end)), ("no_gaps", "true")])
     tries = Tries(cluster, request, deadline())
     while True:
         await cluster.discover(deadline())

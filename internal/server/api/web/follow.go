@@ -34,9 +34,13 @@ type eventStream struct {
 
 func (v *visit) follow() error {
 	toEnd := orZero(optional(v, "to_end", asFlag))
+	wantsNoGaps := orZero(optional(v, "no_gaps", asFlag))
 	request, _, err := v.readRequest()
 	if err != nil {
 		return err
+	}
+	if wantsNoGaps && request.Origin == wire.FromOldest && !request.SkipDeleted && request.Since == 0 {
+		request.Since = wire.SinceNow
 	}
 	if request.Fresh = toEnd; !toEnd {
 		request.Until = wire.Forever

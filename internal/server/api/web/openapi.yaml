@@ -382,6 +382,7 @@ paths:
         - $ref: "#/components/parameters/prefix"
         - $ref: "#/components/parameters/skip_removed"
         - $ref: "#/components/parameters/linearizable"
+        - {name: no_gaps, in: query, schema: {type: boolean}, description: "From the oldest entry, stop as gone if a later removal overtakes the stream, unless skip_removed is given."}
         - name: to_end
           in: query
           description: Stop at the present end of the log, with an event of type `end`. It is a read that can be resumed on any replica.

@@ -19,7 +19,7 @@ public final class Entries implements Iterator<Entry>, Iterable<Entry>, AutoClos
     this.cluster = cluster;
     this.query = query;
     this.toEnd = toEnd;
-    request = new Request("GET", "/v1/follow").with(query).with("to_end", toEnd);
+    request = new Request("GET", "/v1/follow").with(query).with("to_end", toEnd).with("no_gaps", true);
     request.isAbandoned = () -> hasEnded;
   }
 
