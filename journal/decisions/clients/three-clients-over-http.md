@@ -1,0 +1,32 @@
+# Three clients over HTTP
+
+**Current.** Python, TypeScript and Java each have a small client over HTTP. What they would otherwise each decide went into the door: a read that resumes, a read that waits, and appends in CBOR.
+
+2027-01-10
+
+## The problem
+
+One order, conditions across streams, safe retries and jobs could be had only from Go, or by raw HTTP. An independent trial's ledger needed its own loop of 600 tries, and its own rule for "unknown".
+
+## The choices
+
+Except where a figure is given, these were decided by reasoning.
+
+| question | options | chosen |
+| --- | --- | --- |
+| Protocol | The Go client's is faster, but its caller is thousands of lines of pure logic, which would be written three more times. | HTTP, where that same caller runs in the door. A client only picks a node and repeats. |
+| Numbering | An `Idempotency-Key` for each append needs no state in the client. But the cluster keeps each for a day, so 50 appends a second would use up a user's millions. | A pool of issued client IDs, each with one append in flight. One whose append is unknown is dropped. A key is for the caller who must be safe across a restart. |
+| Batching | To merge callers' appends would let one's bad record refuse the others. A receipt for each record costs Python a future each. | A producer that stops at its first failure. What is saved is then a prefix, and one count describes it. |
+| The body | JSON is scanned four times before its base64 is decoded. A format of our own needs no library, but is one more format. | CBOR with JSON's fields, by each language's usual library. |
+| Reads | `/v1/read` cannot be resumed without rules about times, removals and histories, which an event's ID already holds. | `/v1/follow` with `to_end`, so a read and a follow are one piece of code. |
+| Jobs | A follow beside the cursor, as in Go, needs the rules for binding and for idle moves. | `/v1/read` with `wait`. The loop is: read, handle, and append with the move that the read gave. |
+| Which node | To prefer the leader saves a hop, but behind a balancer every refresh would lead back to an address that cannot be reached. | Stay with a node until it fails, and then put it last. |
+| Python's two styles | Two transports under shared generators, or one asyncio client on a thread. | The thread. A blocking producer goes to it once for a batch. |
+
+One scenario judges all three. A driver in each language makes single calls, and the transfers, the faults and the audit are in Go. In its first run, 4,127 transfers were saved, 1,994 refused and 28 unknown,
+while each of five nodes was killed, paused and cut off. An unknown one there is a try that got no answer, followed by a rival's transfer. To retire the ID and ask for its last number would settle those, and was not built.
+
+## A wrong guess
+
+That an event's ID holds every rule about removals. A read from the oldest entry passes over removals unasked, and so it also passed over a trim that overtook it later: 21 of 120 entries, and no error.
+All of our own tests passed. [An independent test](../../reviews/three-clients-under-test.md) found that and nine more faults, and `no_gaps` is its cure.
