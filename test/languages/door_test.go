@@ -16,13 +16,6 @@ import (
 
 // These test what the HTTP door does for those clients, and need only Go.
 
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func urlOf(node *local.Node) string { return "http://" + node.Config.HTTP }
 
 // ask returns the answer's body. A request that has one of its own is in CBOR.

@@ -40,7 +40,7 @@ func (e *encodedEntry) UnmarshalCBOR(data []byte) error {
 func (t *jsonText) UnmarshalCBOR(data []byte) error {
 	const typeShift, byteString = 5, 2
 	if data[0]>>typeShift == byteString {
-		return (*cbor.ByteString)(t).UnmarshalCBOR(data)
+		return entryDecoder.Unmarshal(data, (*cbor.ByteString)(t))
 	}
 	return entryDecoder.Unmarshal(data, (*string)(t))
 }
