@@ -19,7 +19,8 @@ func TestADirectoryFromANewerVersionIsRefusedAndLeftAlone(t *testing.T) {
 	manifest, err := os.ReadFile(path)
 	must(t, err)
 	const checksumAt, versionAt, lengthAt = 8, 12, 16
-	for block := range slices.Chunk(manifest, wire.BlockBytes) {
+	const copies = 4 // Floor records follow them.
+	for block := range slices.Chunk(manifest[:copies*wire.BlockBytes], wire.BlockBytes) {
 		length := binary.LittleEndian.Uint32(block[lengthAt:])
 		binary.LittleEndian.PutUint32(block[versionAt:], uint32(wire.NewestFormat)+1)
 		binary.LittleEndian.PutUint32(block[checksumAt:], wire.Checksum(block[versionAt:length]))
