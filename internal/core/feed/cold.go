@@ -162,7 +162,7 @@ func (f *Feed) startCold(r *read, l *lane) {
 	}
 	l.serving, r.coldSince = append(l.serving, r), f.state.Cleaning.Erasures.Collected
 	pull.leastCost = max(pull.leastCost, pull.budget/batches)
-	pull.standIns = f.rebuilding.standIns
+	pull.standIns, pull.followsEmptyTurn = f.rebuilding.standIns, r.started && uint64(r.told) < pull.from
 	f.startLook(e, pull, source, batches)
 }
 

@@ -298,7 +298,11 @@ func (p *pull) gatherCollected(source index.Source, from wire.Index) (matches []
 func (p *pull) prefetchViews(source *tracker) bool {
 	const patientRounds = 6
 	if p.origin == wire.FromIndex && p.rounds == 0 {
-		p.scoutPacks(source, max(p.budget/len(p.views)/usualPackBytes, 2))
+		directories := p.budget / usualPackBytes
+		if p.followsEmptyTurn { // Its streams are rare in these packs, so the budget says nothing.
+			directories = max(directories, lookDirectories)
+		}
+		p.scoutPacks(source, max(directories/len(p.views), 2))
 	}
 	trial, lacking := *p, &wants{tracker: source}
 	trial.workspace, trial.removed, trial.before, trial.rehearsal = workspace{}, nil, nil, &rehearsal{reached: wire.Forever}

@@ -75,8 +75,9 @@ type pull struct {
 	// isLate, if it is set, can end a look before its budget does.
 	isLate func() bool
 	// These are for prefetchViews.
-	rounds    int
-	rehearsal *rehearsal
+	rounds           int
+	rehearsal        *rehearsal
+	followsEmptyTurn bool
 	// work counts the pointers and batches that it has looked at.
 	work int
 	workspace
