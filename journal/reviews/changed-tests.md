@@ -1801,11 +1801,11 @@ These follow [the new rule](../decisions/writes/one-sync-commits.md). An indepen
 ## The model's delivery p99, and the longer hold
 
 Looser: `TestHarrowgateOnOneRack` allowed a delivery 14 ms, which was about its limit for an append and 10 more. The target is now 20 more than the append's p99, and the test says that, since reads are held for 16.
-The fan-out's test of a stretched pause now sets `Orders.Hold`, with the same pauses and limits, since `Stage.Stretch` is gone. Not yet checked by anyone else.
+The fan-out's test of a stretched pause now sets `Orders.Hold`, with the same pauses and limits, since `Stage.Stretch` is gone. It was [read again](#a-second-reading-from-4be0def7-to-9c5508a9).
 ## The simulator's check of finalizing
 
 It missed one kind of restart, and so failed seed 8531027 for a member that did run the new release. It now sees that restart too, and checks the directory there, so it is as strict.
-[The account](rolling-upgrades-under-test.md#what-was-found). Nobody else has checked this.
+[The account](rolling-upgrades-under-test.md#what-was-found). It was [read again](#a-second-reading-from-4be0def7-to-9c5508a9).
 ## A second reading of the entries from "Convergence while the log ages" on
 
 Someone who wrote none of these compared each test before and after.
@@ -1825,10 +1825,65 @@ Someone who wrote none of these compared each test before and after.
 
 ## The policy for overload
 
-2027-01-10. Nobody else has checked these yet.
+2027-01-10. The next section judges these.
 
 - The model charges `order_us` when a frame is sealed, and not when it is applied. Without the limit on a turn it still has elections at 1,000 µs.
 - A benchmark's `slow_disk` now slows the anchor too, and a fault that slows every replica no longer excuses an election. Both are stricter.
 - `TestAMessageWithAFlippedBitOrCutShortIsRefused` lets a peer status end before its two new fields, as the release before sends it.
 - `TestAFollowerCatchesUpInTimeThroughATinyWindow` and `TestALightWriterIsServedDuringAnOverload` lost their marks. The first now runs 24 seeds in place of one.
 - The planted bug `stalled-leader-quits` has a case of its own, since the one that it shared now hands over. It then survived 100 seeds.
+
+## A second reading, from 4be0def7 to 9c5508a9
+
+2027-01-10. Someone who wrote none of these read the changes to existing tests, plans, checks, budgets, lint rules and planted bugs. Nothing was run, so each verdict is by reading.
+Only two names of tests have gone, both by renaming, and no planted bug has. The sweep has the same seeds, but changes to the core and to the draws have made other runs of them.
+
+### Looser
+
+| what | change | why, and what can now pass |
+| --- | --- | --- |
+| The limit on a type's methods | It counts functions and embedded types too, which is stricter. But 18 types are exempt, with limits of 120 to 530, and the old limit of 100 declared methods is gone. | `raft.Node` and `web.visit` each have 101 now, and would fail the old rule. Nothing but a comment keeps the exemptions from rising. None has yet. |
+| The ledger's check of a base | A superseded record may stay if the newer one lies at or beyond the pack's `CleanOffset`. | Carrying needs that. But the cleaner states that offset, so one that compacts too little passes. It is stricter too: a value may not outlast its tombstone, and no index may come twice. |
+| The ledger's age of the log | A `Silence` adds to it, up to the gap between two dates. | The feature needs that. The ledger lacks the limit of 42 s, so only `TestTheTimeOfFullDisksExpiresNoID` would see an outage counted as idleness. |
+| `TestHarrowgateOnOneRack` | A delivery's p99 may be 20 ms more than an append's, so up to 24.5. It was 23 at 4be0def7, and 14 in between. | The limit followed the product, whose holds doubled. The append's limit fell from 13 to 4.5. |
+| `TestAnUpgradeRollsForwardBackAndForwardUnderLoad` | A refusal to finalize had to name replica 3 as old. It need now only say "release". | 2961492e, which gives no reason. The exit code is still checked. |
+| The planted bug `checkpoint-name-unsynced` | It is caught only with the reserving of checkpoints' files taken out too. | That reserving syncs the directory, so the bug alone is harmless in its scenario. It is the 27th that is masked. |
+| A lone append's budget | 86,000 statements became 98,000, in three steps that are each recorded above. | 14% in all. 94,400 were measured. |
+
+### Fault tests whose staging was changed after they failed
+
+No limit or seed of an older fault test was changed to make it pass, except the round `anchors` and the model's slow nodes, which are above. These had their timing or workload changed. The first three are new.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `deletion-on-full-disks-and-an-election` | It got memory marks after seed 12 failed, so its crash is no reboot. | **Looser, to pass.** That failure is real, and is room-6. Its plan is kept in the journal, but no marked test runs it. |
+| The two other `deletion-on-full-disks` scenarios | Before their first commit they were given fewer other writers, beside fixes to the system. | **Looser, to pass.** What they no longer meet is room-2, which has a marked test. |
+| `removal-never-rests` | Before its first commit, its rescue moved from mid-load to after convergence. | Narrower. The judge was wrong, and was avoided, not mended. So this scenario rescues no carried topic under load. |
+| `leftover-beyond-a-torn-tail` | It waits for admissions before each of four handovers. | As strict. The faults, limits and expectations stay. |
+| The round `unsealed-resume` | It blanks the floor records too. | As strict. Without that the resume is refused, and the round tests nothing. |
+
+### Fair, as strict or stricter
+
+| what | change | verdict |
+| --- | --- | --- |
+| The tests of `core/state` | They follow new names and packages, and six moved. Two of `table` use a plain row. | As strict. The moved bodies differ only in names. |
+| K16's test, and t-ops-4's | The first lost its mark. Both also require that rival writes be put off. | Stricter. The half of K16 that is still open has no test. |
+| The lint's layers | New packages have layers. | As strict. |
+| About 130 planted bugs | Their text followed the code. `retirement-settled-early` needs a second edit, since clients no longer see every command. | As strict. |
+| `stalled-leader-quits` | It has a case of its own. | Fair. It survived 100 seeds at first, and has since been caught by seed 32 of its scenario. |
+| The ledger's removals | A carried partition has an oldest index of its own, and every pack counts as a copy. Each deletion must spare promised records, and rescues read those back. | Fair, and stricter. A read may end as gone in fewer cases. It cannot fault a cleaner that copies too much. |
+| Drawn plans that bound the archive | Five in eight of those with an archive and trims, from two. | Fair. But half as many of those now have an unbounded archive, where no read is excused by the rule. |
+| `TestClientStreamsRestoresOnAnotherWorker` | The archive is bounded, and turns over before the restore. | Stricter. The counts that it requires are the same. |
+| The tests of K47, seeds-9, stress-1, t-txn-2 and b-room-1 | They lost their marks, and kept their triggers and limits. K47's needs 30 segments deleted, where one did. | Stricter. |
+| `TestTopicsReportTheRetentionThatTheyGet` | A topic that is kept for ever must be accepted, but under `delete_old`. | Stricter. |
+| The model's charge for ordering | It falls in the turn that seals a frame, and not in the one that applies it. | Fair. The cost of an entry is the same, and that is when a leader does the work. The new limit on a turn could not pass its test without this. |
+| The model's anchor | It has one, with the data disk's sync time. | Stricter. That device has no queue, though. |
+| A benchmark's `slow_disk`, and its excuse for an election | The anchor is slowed too, and a fault that slows all excuses none. | Stricter. The new `no_archive` counts as slowness, so at one replica it excuses elections, for no clear reason. |
+| H7's two tests | They lost their marks, and one runs 24 seeds. | Stricter. |
+| The fan-out's test of holds, and the edge's test of erasure | They follow new constants. | As strict. The pauses are the same, and the edge still rests for 0.5 s. |
+| The check of finalizing | It sees a sole voter's restart too. A replica may stop as outdated only after a finalizing or a fork. | As strict. |
+| The exhaustive search | A commit must be anchored on a majority, or written on all. | As strict. But only four small bounds let an anchor lag, and none of those has both an election and a power loss or rollback. |
+| `TestADirectoryFromANewerVersionIsRefusedAndLeftAlone` | It raises the version in the manifest's four copies, and not in the floor records behind them, which have none. | As strict. The same refusal is required, and the whole file must be unchanged. |
+| The simulator's directories, and the anchor's test of bad sectors | They follow new types. | As strict. |
+
+The excuse for stale reads was not widened, so fresh seeds with mistakes can fail as revert-1 or revert-2. Seed 3 with mistakes met W46 for a while, and passes since the runs changed, not by a fix.

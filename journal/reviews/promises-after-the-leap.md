@@ -52,7 +52,7 @@ The earlier break of P5 in `signatures`, seed 950498, came before any fault, amo
 
 **Run again on 2027-01-10,** at 4be0def7 and just after. Of the 79, 74 held, with access-1 and kinds-8 among them, and stress-1 showed its bug. kinds-2, access-2, access-3 and adopter-7 could not be staged, and their tests above exist.
 Eight needed a port first. `restore` now needs `--replace`, HTTP needs `until`, a revision, a cursor's generation and a move's selection, and one script looked for a member's ID in a heartbeat's answer that no longer repeats it.
-Each keeps its trigger and its verdict. The ports have not been reviewed.
+Each keeps its trigger and its verdict. [Someone else has read the ports](changed-tests.md#ports-of-the-independent-tests-cases).
 
 ## Later runs, with the load average near 700
 

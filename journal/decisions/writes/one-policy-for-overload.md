@@ -1,6 +1,6 @@
 # One policy for overload
 
-**Current.** Package `strain` serves liveness, commits, live readers and the background in that order, by one measure. Needless elections are gone in the model, and none was seen on real processes. The targets for a flood's rate and its light writers are **not met** there.
+**Current.** Package `strain` serves liveness, commits, live readers and the background in that order, by one measure. Needless elections are gone in the model's tests, and none was seen in floods of real processes. Long stalls of every replica still cause some. The targets for a flood's rate and its light writers are **not met** there.
 
 2027-01-10.
 
@@ -70,7 +70,7 @@ six-cores.toml, on six cores of a busy machine, had a longest pause of 5.2 s bef
 - **Allowing a window two syncs in place of one and a half.** It doubled in two round trips, which is still 2.5 s: 4,000 a second in place of 2,000.
 - **Telling a slow disk from a full one by the bytes in flight.** Little's law from single flights overrates the peak, and a checkpoint then set off the growth again.
 - **Allowing for stalls of up to 500 ms.** An independent test froze the leader of two followers that stalled for 450 ms in 500, and appends paused for 6 s where they had for 3.3. A leader that was far slower than such
-  followers was kept for good. With the bound of 100 ms the pause is 3.3 s again, and each such leader was replaced. One that stalls for 900 ms in 1,000 was kept for 9 s in one run of two.
+  followers was kept for good. With the bound of 100 ms the pause is 3.3 s again, but 5.8 if four followers stall, and such a leader is [still often kept](../../reviews/overload-under-test.md#what-was-found).
 - **Three waiting writes as the mark of a light writer.** A chance clump of four put one in the backlog, for a p99 of 215 ms. Small writes may now be five or six.
 - **A wrong guess:** that light writers were misplaced in the queue. Printing it showed that they were first in their class, behind one write of each of the others.
 - **The model charged ordering when a frame was applied,** so no limit on a turn could have helped there. It now charges when the frame is sealed. Without the limit its elections remain.

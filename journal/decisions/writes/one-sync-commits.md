@@ -115,7 +115,7 @@ The health checks still take a disk's time to be a flush and a seal, since votes
 | An independent test on real processes | It broke the first version (below). Its eight cases pass now, and [37 rounds under load](../../reviews/one-sync-commits-under-test.md) lost nothing. It left N70 and N71. |
 | Fresh seeds | 19,200 on the first version, 11,900 with single floor records, and 8,500 on the code as it is. Most were with mistakes or the default mix. |
 
-The share of runs with an excused loss did not move: 36 of 1,500 with mistakes, against 35 for the same seeds before. These seeds failed, and none by this rule. Their numbers mean nothing once the plans change.
+The share of runs with an excused loss did not move: 36 of 1,500 with mistakes, against 35 for the same seeds before. These seeds failed, and none by this rule. Their numbers mean nothing once the plans change. The stale reads are the known issue revert-1, and the files of rows revert-2.
 
 | seed | what happened |
 | --- | --- |
@@ -125,7 +125,7 @@ The share of runs with an excused loss did not move: 36 of 1,500 with mistakes, 
 | 8667076, with mistakes | A follower that was reverted with no sign forgot its vote, and confirmed a deposed leader's stale read. The excuse knows only reverted leaders, and was left so. |
 | 8649214 and 8667278, with mistakes | A file of rows was adopted on too few disks, just after a voter's twin had been retired, or a voter reverted. Not traced further. |
 | 8660354, with mistakes | The cluster waited since a lost disk alone had the last frames. With uneven settings the simulated operator did not resume. |
-| 8531027 | An upgrade was finalized though member 2 had never run the new release, beside a sole voter. Not traced further. |
+| 8531027 | An upgrade was finalized though member 2 had never run the new release, beside a sole voter. That was [a false alarm](../../reviews/rolling-upgrades-under-test.md#what-was-found). |
 
 ## Wrong guesses
 
