@@ -51,7 +51,7 @@ Unless it says otherwise, each ran once in each of the four.
 - Java's read, in a process stopped for longer than its timeout, ended as `unavailable` without trying another node.
 - Java's `close` takes up to 5 s to end a follow or a job, and a closed client's threads stay until it is collected.
 - Java's `Query.streams`, `topics` and `prefix` are static, so calling one on a query starts a new query.
-- A producer's failure that came before `close` is raised only by `send` and `flush`.
+- A producer's failure that came before `close` is raised only by `send` and `flush`. (Since fixed: `close` raises one that nobody has had.)
 - A wrong type that only the node finds, such as a fraction for a time, is refused in words that name Go's types.
 - A receipt for a topic does not name the partition.
 

@@ -144,6 +144,18 @@ func TestEachLanguageOutlastsItsToken(t *testing.T) {
 	})
 }
 
+func TestEachLanguagesCloseRaisesAProducersEarlierFailure(t *testing.T) {
+	cluster := localtest.Start(t, local.Options{Replicas: 1})
+	inEachLanguage(t, func(t *testing.T, language string) {
+		first := make(chan report, 2)
+		// Other appends give the failure time to come. The driver reports a count only if close returns.
+		startDriver(t, language, settings{URLs: urlOf(cluster.Node(1))}).start(call{Do: "close", Records: one("", "x"), Times: 50}, func(next report) { first <- next })
+		if got := <-first; got.Reason != "invalid" {
+			t.Errorf("close hid the failure: %+v", got)
+		}
+	})
+}
+
 func TestEachLanguagesCloseSavesWhatIsQueuedAndEndsTheRest(t *testing.T) {
 	cluster := localtest.Start(t, local.Options{Replicas: 1})
 	inEachLanguage(t, func(t *testing.T, language string) {

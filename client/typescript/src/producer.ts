@@ -20,7 +20,7 @@ export class Producer {
   #saved = 0;
   #failure: unknown;
 
-  /** It is among the sending while it has records on their way. */
+  /** It is among the sending while it has records on their way, or a failure that nobody has been told of. */
   constructor(appender: Appender, sending: Set<Producer>) {
     this.#sending = sending;
     this.#appender = appender;
@@ -33,7 +33,7 @@ export class Producer {
 
   /** Queues the record at once, so the order is that of the calls. Await it, which holds you back while the queue is long. */
   async send(record: NewRecord): Promise<void> {
-    if (this.#failure) throw this.#failure;
+    this.#checkFailure();
     const { fields, size } = encode(record);
     const last = this.#waiting.at(-1);
     if (last && last.size + size <= batchBytes) {
@@ -52,8 +52,15 @@ export class Producer {
     for (const offered = this.#offered; this.#saved < offered;) await this.#progress();
   }
 
+  #checkFailure(): void {
+    if (!this.#failure) return;
+    this.#sending.delete(this);
+    throw this.#failure;
+  }
+
   #progress(): Promise<void> {
-    return this.#failure ? Promise.reject(this.#failure) : new Promise((wake) => this.#watchers.push(wake));
+    this.#checkFailure();
+    return new Promise((wake) => this.#watchers.push(wake));
   }
 
   async #sendAll(): Promise<void> {
@@ -66,10 +73,10 @@ export class Producer {
         await saving;
         this.#saved += batch.entries.length;
       }
+      this.#sending.delete(this);
     } catch (failure) {
       this.#failure = failure;
     }
-    this.#sending.delete(this);
     this.#wake();
   }
 

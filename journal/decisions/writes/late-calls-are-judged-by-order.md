@@ -111,5 +111,5 @@ One timer decides only how cautious to be: a request that the kernel says lay un
 
 ## A leader that began from a snapshot
 
-A fresh Kafka seed found a deleted group's offset back in place. A commit was held up across the deletion, and a replica that had joined by a snapshot meanwhile was elected. For the lesser rivals the horizon was
+A fresh Kafka seed, 9164 of that day, found a deleted group's offset back in place. A commit was held up across the deletion, and a replica that had joined by a snapshot meanwhile was elected. For the lesser rivals the horizon was
 compared with the frame at which the call arrived, even where the rivals themselves count from the connection's start. Now both use the same frame. It costs a client that repeats its calls one reconnection.

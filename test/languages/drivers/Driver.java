@@ -121,7 +121,11 @@ public record Driver(Client log, JsonNode call) {
       case "close" -> {
         Producer producer = log.producer();
         records().forEach(producer::send);
+        for (int left = call.path("times").asInt(); left > 0; left--) {
+          log.append(NewRecord.of("meanwhile", ""));
+        }
         log.close();
+        say(Map.of("saved", producer.saved()));
         producer.flush();
       }
       case "end" -> {

@@ -88,7 +88,10 @@ def plain(log: Client, call: Json) -> None:
                 producer = log.producer()
                 for record in records_of(call):
                     producer.send(record)
+                for _ in range(call.get("times", 0)):
+                    log.append(Record("meanwhile"))
                 log.close()
+                say(call, saved=producer.saved)
                 producer.flush()
             case "end":
                 result = {"offset": log.next_offsets(*call["streams"])[call["streams"][0]]}
@@ -123,7 +126,10 @@ async def concurrent(log: AsyncClient, call: Json) -> None:
                 producer = log.producer()
                 for record in records_of(call):
                     await producer.send(record)
+                for _ in range(call.get("times", 0)):
+                    await log.append(Record("meanwhile"))
                 await log.close()
+                say(call, saved=producer.saved)
                 await producer.flush()
             case "end":
                 result = {"offset": (await log.next_offsets(*call["streams"]))[call["streams"][0]]}

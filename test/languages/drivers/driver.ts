@@ -54,7 +54,9 @@ async function carryOut(log: Client, call: Call, say: (fields: object) => void):
     case "close": {
       const producer = log.producer();
       for (const record of records) await producer.send(record);
+      for (let left = call.times ?? 0; left > 0; left--) await log.append({ stream: "meanwhile" });
       await log.close();
+      say({ saved: producer.saved });
       await producer.flush();
       return;
     }

@@ -23,7 +23,7 @@ class Batcher:
     """Any thread may call offer, so a blocking producer goes to the event loop once for a batch, and not for each record."""
 
     def __init__(self, appender: Appender, sending: set["Batcher"], loop: asyncio.AbstractEventLoop) -> None:
-        """It is among the sending while it has records on their way."""
+        """It is among the sending while it has records on their way, or a failure that nobody has been told of."""
         self.saved = 0
         self._appender = appender
         self._loop = loop
@@ -38,8 +38,7 @@ class Batcher:
     def offer(self, entry: Json, size: int) -> bool:
         """Reports whether there was room."""
         with self._lock:
-            if self._failure:
-                raise self._failure
+            self._check_failure()
             if not self._waiting or self._waiting[-1].size + size > BATCH_BYTES:
                 if len(self._waiting) == MOST_WAITING:
                     return False
@@ -60,14 +59,18 @@ class Batcher:
     async def flush(self) -> None:
         offered = self._offered
         while self.saved < offered:
-            if self._failure:
-                raise self._failure
+            self._check_failure()
             await self._progress.wait()
 
     def check_saved(self) -> None:
         """Stands in for flush once the event loop has ended."""
         if self.saved < self._offered:
             raise self._failure or Refused("closed", "the client has been closed")
+
+    def _check_failure(self) -> None:
+        if self._failure:
+            self._sending.discard(self)
+            raise self._failure
 
     def _start(self) -> None:
         self._sender = self._loop.create_task(self._send())
@@ -81,7 +84,6 @@ class Batcher:
         except Exception as failure:
             with self._lock:
                 self._failure = failure
-                self._sending.remove(self)
         finally:
             self._wake()
 

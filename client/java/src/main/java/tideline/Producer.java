@@ -22,7 +22,7 @@ public final class Producer implements AutoCloseable {
   private long saved;
   private RuntimeException failure;
 
-  /** It is among the sending while it has records on their way. */
+  /** It is among the sending while it has records on their way, or a failure that nobody has been told of. */
   Producer(Appender appender, Executor senders, Set<Producer> sending) {
     this.sending = sending;
     this.appender = appender;
@@ -77,13 +77,16 @@ public final class Producer implements AutoCloseable {
 
   /** Each call throws an exception of its own, since try-with-resources cannot add one to itself as suppressed. */
   private void checkFailure() {
+    if (failure == null) {
+      return;
+    }
+    sending.remove(this);
     if (failure instanceof RefusedException refusal) {
       throw new RefusedException(refusal.reason(), refusal.detail(), refusal);
     } else if (failure instanceof UnknownException unknown) {
       throw new UnknownException(unknown.reason(), unknown.detail(), unknown);
-    } else if (failure != null) {
-      throw new IllegalStateException("the producer has failed", failure);
     }
+    throw new IllegalStateException("the producer has failed", failure);
   }
 
   private void awaitProgress() throws InterruptedException {
@@ -99,7 +102,6 @@ public final class Producer implements AutoCloseable {
     } catch (RuntimeException trouble) {
       synchronized (this) {
         failure = trouble;
-        sending.remove(this);
         notifyAll();
       }
     }
