@@ -30,3 +30,13 @@ while each of five nodes was killed, paused and cut off. An unknown one there is
 
 That an event's ID holds every rule about removals. A read from the oldest entry passes over removals unasked, and so it also passed over a trim that overtook it later: 21 of 120 entries, and no error.
 All of our own tests passed. [An independent test](../../reviews/three-clients-under-test.md) found that and nine more faults, and `no_gaps` is its cure.
+
+## Speed
+
+[The figures](../../../docs/performance.md#other-languages) miss both targets, except that TypeScript's producer is twice as fast as kafkajs. In the first of the three runs, beside Go's builds, ours had only 35,000 to 49,000 a second.
+
+- **A producer has one append in flight.** A batch is 3,600 entries, and all four take about 45 ms for one, whatever their language. So the limit is that round trip, in which the upload, the decoding, the copies and the commit
+  follow one another. Kafka's producers keep five in flight. To pipeline here, the door would have to hold an append until the one before it has been passed on, where today it answers `sequence_gap`. That was not built.
+- **A lone append** goes to a follower, and through a new session and caller in its door, where Go's goes straight to the leader. The shares of those were not measured.
+
+Neither gap has had an attempt yet.
