@@ -114,6 +114,8 @@ type Cleaner struct {
 	compaction compaction
 	collection collection
 	starts     starts
+	// lapses counts the collections in a row that were copying when the lease ran out. See window.
+	lapses int
 }
 
 // New makes a cleaner.
@@ -160,6 +162,10 @@ func (c *Cleaner) Advance(now time.Duration) {
 	}
 	c.noteErasures()
 	c.lead()
+	if k := &c.collection; now >= c.leaseEndsAt && k.stage == copying && !k.hasLapsed {
+		k.hasLapsed = true
+		c.lapses++
+	}
 	const keptPeriods = 60 // A long pass outlasts an election.
 	if now < c.leaseEndsAt {
 		c.collection.advance(c)
@@ -168,6 +174,10 @@ func (c *Cleaner) Advance(now time.Duration) {
 		c.compaction, c.collection, c.starts.found = compaction{}, collection{}, nil
 	}
 }
+
+// window is how many packs a pass may have on their way. A majority can commit them faster than this replica takes them in. It then
+// falls behind, loses its lease, and another begins anew. With one at a time it must apply each before it sends the next.
+func (c *Cleaner) window() int { return max(windowPacks>>(2*max(c.lapses-1, 0)), 1) }
 
 func (c *Cleaner) wakeBy(at time.Duration) {
 	if at > c.now && (at < c.wakeAt || c.wakeAt <= c.now) {

@@ -43,6 +43,7 @@ type collection struct {
 	job           *collector
 	copyingAt     time.Duration
 	isForErasures bool
+	hasLapsed     bool
 
 	fitsReserve bool // By its estimate.
 	progress    progress
@@ -55,13 +56,13 @@ func (k *collection) advance(c *Cleaner) {
 		case rebased:
 			c.Board.Info(notice.LogCollected, "the live entries before segment %d have been copied, in %d bytes, and those segments can go",
 				k.pass.head.Began.Segment(), c.State.Cleaning.Whole.Bytes)
-			*k = collection{sampleAt: k.sampleAt, sampledTo: k.sampledTo}
+			*k, c.lapses = collection{sampleAt: k.sampleAt, sampledTo: k.sampledTo}, 0
 		case abandoned:
 			*k = collection{sampleAt: k.sampleAt, resumeAt: c.now + c.config.period()}
 		}
 	}
 	if k.pass != nil && k.isForErasures && k.pass.head.Erasures <= c.State.Cleaning.Erasures.Collected {
-		*k = collection{sampleAt: k.sampleAt} // The operator's rule has been quicker.
+		*k, c.lapses = collection{sampleAt: k.sampleAt}, 0 // The operator's rule has been quicker.
 	}
 	if k.pass != nil && k.isStarved(c) {
 		k.giveUp(c)

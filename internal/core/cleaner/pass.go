@@ -90,7 +90,7 @@ func (p *pass) send(c *Cleaner) {
 	if p.sent == 0 || c.now >= p.resendAt {
 		p.sent, p.resendAt = 0, c.now+c.config.period()
 	}
-	for ; p.sent < min(len(p.queue), windowPacks); p.sent++ {
+	for ; p.sent < min(len(p.queue), c.window()); p.sent++ {
 		c.tell(c.Node.Leader(), p.queue[p.sent])
 	}
 }

@@ -330,6 +330,8 @@ func (f *Feed) endErrand(e *errand, last *result) {
 		} else if took > f.config.Patience {
 			r.stride = max(r.stride-1, 0)
 		}
+	} else if last.err == nil {
+		r.stride = 0 // It is among holes, so its quick turns were partly from the disk, and say little about the next.
 	}
 	switch {
 	case r.closed:

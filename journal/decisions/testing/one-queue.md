@@ -52,3 +52,8 @@ The cores were 80 to 100% busy whenever I looked, so the order of the jobs is no
 The 3,200 Kafka seeds took about 11 of the minutes, the planted bugs 6,400 core-seconds, the scenarios 1,300 and the exhaustive searches 1,800. So 20 minutes needs a faster simulator, and the Kafka seeds come first.
 
 Two jobs failed, and neither by chance: a test expected the page's old headline, and a scenario met [an older refusal](../../bugs/archive/L63-a-state-ahead-of-the-archive.md). No test in real time missed a deadline.
+
+## After one-sync commits
+
+Later that day the whole check took **19 minutes 52 seconds, and 34,468 core-seconds,** in 4,560 jobs, from a warm cache. The planted bugs' seeds were fresh, and took 1,496. Seeds are [7% cheaper](sweep-speed.md) by tuning, and I infer that
+fewer seals explain most of the rest. Two seeds failed in that run, so it is not one of three passes.
