@@ -1,6 +1,6 @@
 # Where the time goes at Harrowgate's load
 
-**Current.** With 2 ms syncs on a quiet host an append takes 6.7 ms, and the slowest 1% take 11.2. That is 1.6 and 2.2 times the floor's. Three fifths of it is replication with its one sync, and the rest is hand-offs.
+**Current.** With 2 ms syncs on a quiet host an append takes 6.7 to 6.9 ms, and the slowest 1% take 11.2 to 11.6. That is 1.6 and 2.2 times the floor's. Three fifths of it is replication with its one sync, and the rest is hand-offs.
 With five cores withheld the slowest 1% take 0.2 to 8 s.
 
 ## With one sync for a commit
@@ -16,8 +16,10 @@ With five cores withheld the slowest 1% take 0.2 to 8 s.
 | after | 149,992 | 27.1 / 216 / 346 | 41.6 / 272 | 4.8 / 9.2 | 13.3 | 5.2 |
 | before | 149,943 | 15.2 / 47.7 / 72.3 | 20.7 / 68.6 | 4.2 / 5.1 | 13.6 | 0.8 |
 | after | 150,079 | **6.7 / 11.2 / 14.6** | 11.3 / 26.9 | 4.3 / 5.2 | 14.1 | 0.0 |
+| after, `8e720e67` on another VM | 149,986 | **6.9 / 11.6 / 16.0** | 12.2 / 27.4 | 4.3 / 5.2 | 14.3 | 0.1 |
 
-Only the last pair counts by the rule of under one core withheld. **The median p99 of all three is worse after than before: 216 against 83.** The later code lost more cores in both starved pairs,
+Only the last three runs count by the rule of under one core withheld, which asks for three of each. The goal of half the earlier median is met. That of half the earlier p99 is met against this set's 47.7,
+and missed against the quieter 20.2 below. **Over the three pairs the median p99 is worse after than before: 216 against 83.** The later code lost more cores in both starved pairs,
 so these runs neither show nor rule out that it does worse under starvation. No run had an election.
 
 ### An append's phases
@@ -32,11 +34,11 @@ The nodes' figures are means over 40 s of a run, from `tideline_append_stage_wai
 | Sockets, the reply and the client | 0.7 | 1.1 | 16% | | |
 | **The typical append; the slowest 1%** | 15.2; 47.7 | **6.7; 11.2** | | 27.1; 216 | 41.6; 8,213 |
 
-The third phase is one write, whose p99 is 2.8, and the way to the slowest follower and back. [The rest of the wait](the-rest-of-the-wait.md#the-roofline) has each hop, and puts the limit at 3 ms.
+The other quiet run had 1.2 and 4.2 for the middle phases. The third phase is one write, whose p99 is 2.8, and the way to the slowest follower and back. [The rest of the wait](the-rest-of-the-wait.md#the-roofline) has each hop, and puts the limit at 3 ms.
 
 ### What the machine does
 
-The same 40 s of the quiet run. The first three columns are cores, and *queued* is threads that could run and had none. The others are stages' time at work over all of their threads, from `tideline_stage_busy_seconds_total`.
+The same 40 s of the first quiet run. The first three columns are cores, and *queued* is threads that could run and had none. The others are stages' time at work over all of their threads, from `tideline_stage_busy_seconds_total`.
 
 | | computing | in the kernel | queued | pollers | the turn | writing the log | anchoring | sealing | fan-out |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Rolling upgrades
 
 **Current.** One number, the format, is recorded in the log and raised only by `tideline upgrade finalize`. A release writes two formats, so it joins the cluster of the one before and can be taken back.
-The target of no pause over 150 ms has not been shown: see [the pause](#the-pause).
+The target of no pause over 150 ms is missed: see [the pause](#the-pause).
 
 ## The problem
 
@@ -61,7 +61,7 @@ About 1,100 such plans had three failures, with two causes:
 ## The pause
 
 `BenchmarkRoll` in test/previous takes five replicas with 2 ms syncs forward, back and forward, and finalizes: 15 restarts, three of them a leader's, under an audited load from the old program's clients.
-So far it has run only on three cores of a machine with a load average over 100, at 3,000 appends a second. Each run passed its audit.
+It first ran on three cores of a machine with a load average over 100, at 3,000 appends a second. Each run passed its audit.
 
 | run | the roll took | append p99 | worst append |
 | --- | --- | --- | --- |
@@ -69,7 +69,8 @@ So far it has run only on three cores of a machine with a load average over 100,
 | 2 | 6.8 s | 80 ms | 168 ms |
 | 3 | 8.9 s | 178 ms | 369 ms |
 
-Those miss the target, and say little, since five replicas and their clients shared the three cores. It has yet to be run on a quiet machine, or with Harrowgate, which is its default.
+Those miss the target, and say little, since five replicas and their clients shared the three cores.
+With Harrowgate, its default, one run of `8e720e67` on a quiet 32-core EPYC VM took 9.6 s to roll. The minute's p99 was 63 ms, and **the worst append took 313.** Which restart caused that was not traced.
 
 ## The real roll
 

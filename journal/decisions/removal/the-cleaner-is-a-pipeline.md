@@ -48,8 +48,9 @@ The window, the reading ahead and the kept blocks went in together, and were not
 | --- | --- | --- | --- | --- |
 | 190 s, strain alone | 32.7 calm; 21.2, 21.2, 19.6, 19.1 | 1 of 4 | 14,124, rising | 4,294 |
 | 240 s, with the pace and 32 passes at once | 34.0 calm; 35.1, 33.4, 35.6, 25.7, 19.9 | 3 of 5 | 16,130, then 12,852 | 0 |
+| 240 s, `8e720e67`, no cores withheld | 9.5 calm; 12.4, 12.2, 13.2, 13.2, 14.7 | 2 of 5 | 17,821, rising | 0 |
 
-Both were stopped at their time limit, before their audits. Disks stayed at 2.7 GiB and memory at 1.1. The second led to the finding about directories above. That fix, and the limit of 160 MiB/s, have not been run at the full rate.
+All were stopped at their time limit, before their audits. Disks stayed at 2.7 GiB and memory at 1.1. The second led to the finding about directories above. The third has that fix, the limit of 160 MiB/s and commits of one write. Its waits are shorter, but its erasures and its archive are no better. It had not ended about 170 s after its load did, and its disks and memory peaked at 2.8 and 1.3 GiB.
 
 With both, and commits of one write, a form of 300 s at an eighth of the rate and sizes ran on four crowded cores. It passed its audit, and its seven erasures took 18 to 190 s, the last two longest. The archive stayed between 2,049 and 2,669 MiB
 from 141 s on, for a limit of 750. It failed on its p99: 97 ms, against 41 at the start.
