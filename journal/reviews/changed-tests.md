@@ -1887,3 +1887,8 @@ No limit or seed of an older fault test was changed to make it pass, except the 
 | The simulator's directories, and the anchor's test of bad sectors | They follow new types. | As strict. |
 
 The excuse for stale reads was not widened, so fresh seeds with mistakes can fail as revert-1 or revert-2. Seed 3 with mistakes met W46 for a while, and passes since the runs changed, not by a fix.
+
+## A majority stays down until Kafka's door has refused
+
+The tests in test/promises require a Kafka refusal, which comes only if a producer that picks nodes at random is refused by a survivor while the majority is down. That lasted one second, and `TestDoctoredHistoriesAreRejected`
+failed once for want of one. The outage now lasts that second, and then until there has been a refusal. In eight runs, two needed 1.4 s. No requirement changed. Not yet checked by anyone else.

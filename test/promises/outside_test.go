@@ -61,13 +61,20 @@ func (m mishap) befall(ctx context.Context, t *testing.T, cluster *local.Cluster
 		return Fault{}
 	}
 	fault := Fault{Kind: m.kind, From: time.Now()}
+	refusals := kafkaRefusals.Load()
 	var victims []*local.Node
 	for i := range m.victims {
 		node := cluster.Nodes()[(int(leader.ID())-1+i)%5]
 		victims, fault.Nodes = append(victims, node), append(fault.Nodes, int(node.ID()))
 		must(m.do(node))
 	}
-	if time.Sleep(m.lasts); m.restarts {
+	time.Sleep(m.lasts)
+	// Only now can Kafka's door refuse, and its producer picks nodes at random. The audit fails if it has not.
+	for until := time.Now().Add(20 * time.Second); m.kind == "kill a majority" && kafkaRefusals.Load() == refusals && time.Now().Before(until); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	t.Log(m.kind, "lasted", time.Since(fault.From))
+	if m.restarts {
 		fault.Stopped = time.Now()
 	}
 	for _, node := range victims {
