@@ -1,6 +1,6 @@
 # Three replicas on one host, for a trial. docs/install.md has the steps.
 x-replica: &replica
-  image: ${TIDELINE_IMAGE:-tideline:0.2.0}
+  image: ${TIDELINE_IMAGE:-tideline:0.3.0}
   # A replica exits with 3 if another may have taken its place, and must then stay down. Docker cannot tell that from a crash.
   restart: "no"
   stop_grace_period: 15s
@@ -61,7 +61,7 @@ services:
 
   # The command line, inside the replicas' network: docker compose run --rm cli status
   cli:
-    image: ${TIDELINE_IMAGE:-tideline:0.2.0}
+    image: ${TIDELINE_IMAGE:-tideline:0.3.0}
     profiles: [tools]
     volumes:
       - ./tideline-setup/ca.crt:/etc/tideline/ca.crt:ro

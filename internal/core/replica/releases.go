@@ -9,9 +9,6 @@ import (
 
 // releaseChores has the log record the members' releases when they change. The state must be at hand.
 func releaseChores(p *parts) []wire.Command {
-	if p.state.Format() < 8 {
-		return nil
-	}
 	var heard wire.Releases
 	for _, member := range p.state.Membership.Members {
 		// The log may know better than this leader of one that is silent. But one may have stopped before the log could record any.

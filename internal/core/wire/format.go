@@ -12,9 +12,9 @@ const (
 	// messages, commands, rows, anchors and the archive's small objects. So no gated field can reach those by mistake.
 	BaseFormat Format = 7
 	// OldestFormat is the oldest that this release writes, which is the newest of the release before. Older data is converted.
-	OldestFormat Format = 7
+	OldestFormat Format = 8
 	// NewestFormat is the newest that this release knows. It is at most OldestFormat+1.
-	NewestFormat Format = 8
+	NewestFormat Format = 9
 )
 
 // Release is the program that a node runs.

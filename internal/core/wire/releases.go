@@ -24,9 +24,6 @@ const tagReleases = 129
 
 func (*Releases) commandTag() uint8 { return tagReleases }
 
-// FirstFormat implements Gated.
-func (*Releases) FirstFormat() Format { return 8 }
-
 func (rs *Releases) Fields(c *Codec) { List(c, (*[]MemberRelease)(rs)) }
 
 func (r *MemberRelease) Fields(c *Codec) {
