@@ -1892,3 +1892,10 @@ The excuse for stale reads was not widened, so fresh seeds with mistakes can fai
 
 The tests in test/promises require a Kafka refusal, which comes only if a producer that picks nodes at random is refused by a survivor while the majority is down. That lasted one second, and `TestDoctoredHistoriesAreRejected`
 failed once for want of one. The outage now lasts that second, and then until there has been a refusal. In eight runs, two needed 1.4 s. No requirement changed. Not yet checked by anyone else.
+
+## The scenarios of deletions on full disks, put back
+
+| test | change | why |
+| --- | --- | --- |
+| `deletion-on-full-disks-and-an-election` | It has no memory marks again, and names seed 12. | Stricter. That seed now passes. Seed 85 of 200 does not, and has a marked test. |
+| The two other `deletion-on-full-disks` scenarios | A marked test runs both with the usual three writers. | Stricter. room-2 is not cured, so the light forms stay too, since they catch two planted bugs. |

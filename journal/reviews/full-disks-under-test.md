@@ -53,11 +53,18 @@ A collection waits for a restore point, which takes a seal. Full disks can affor
 | **Read the latest archived state, which says what it lists as archived** | One read, and only in the last segment. The leader shortens the collection's cut to that, and asks for no later state meanwhile. |
 
 The simulator's scenario had a crash only before the deletion. `deletion-on-full-disks-and-an-election` has one after it. Its first draft failed 3 seeds of 12 before the fix, and 1 of 30 after it, for another reason: room-6, below.
-The scenario now has memory marks, so that its crash is no reboot, and passes 60 of 60.
+
+### A reboot beside a full follower
+
+One of three disks filled first, and had no file for the open segment. Another replica then rebooted, and could not be proven without a commit, which needed the first. Nobody challenged the leader, since on full disks no other would do better.
+The scenario was at first given memory marks, which only hid that. They are gone again, and it names seed 12.
+
+A leader now gives up its term when a majority has had its whole log for 0.6 s without a commit, a full disk lags, and every voter could vote (`needsRestartedVoters`). An election that hears all counts the rebooted replica.
+Of 200 seeds, 3 failed before and 1 does now. To count that replica within the term was not built: it would be a bet, which strict recovery forbids.
 
 ## What is left
 
 - **room-3.** Each deletion that is sent alone takes a block of the reserve. 924 of small topics at the log's end used it up, and the one that would have freed the disks was refused. With segments of 64 MiB that takes about 29,000.
 - **room-4.** A busy log archives a state every 16 segments. If it reaches the last segment with no other, there is nothing that a collection may delete.
 - **room-5.** 122d1224 reserved no room for checkpoints without retention or a removal. A state that had grown by 2 MB just before the disks filled could not be saved after the upgrade either, so the deletion freed nothing. With a checkpoint in between it did.
-- **room-6.** One of three disks filled first, and had no file for the open segment. Another replica then rebooted, and could not be proven without a commit, which needed the first. Nothing was committed for 20 s, when the run ended. [The plan](a-reboot-beside-a-full-follower.plan) showed it with seed 12. It was not tried on 122d1224.
+- **room-6.** What is left of it is seed 85. The full disk had taken on two segments of frames before it knew, and a vote queues behind those, so it is as good as hung. The cure is to let a vote overtake them, as a drop does.

@@ -3,6 +3,7 @@ package raft
 import (
 	"math"
 	"slices"
+	"time"
 
 	"tideline/internal/core/wire"
 )
@@ -177,6 +178,25 @@ func (l *leader) isLastToWiden() bool {
 		}
 		return l.Roster.enrol(p.id).peerStatus.Room.Widened
 	})
+}
+
+// needsRestartedVoters reports whether full disks have kept the log from committing, though a majority has it all. Some of that
+// majority have restarted, and only a commit could admit them. An election that hears every voter counts them without one.
+// A voter that cannot vote would be waited for, and each term would take a block of the reserve in vain.
+func (s *Space) needsRestartedVoters(l *leader) bool {
+	end, seats := l.log.Last().End, l.log.seats
+	isLevel := func(p *progress) bool { return p.standing != wire.Lost && p.match >= end }
+	isFull := func(p *progress) bool { return p.id != l.config.ID && l.Roster.enrol(p.id).peerStatus.DiskFull }
+	canVote := func(p *progress) bool {
+		return p.id == l.config.ID ||
+			l.hears(p) && p.standing != wire.Lost && time.Duration(l.Roster.enrol(p.id).peerStatus.SyncTime) < l.timers.DiskTimeout
+	}
+	isHeldUp := l.log.Commit().End < end && slices.ContainsFunc(l.members, func(p *progress) bool { return !isLevel(p) && isFull(p) }) &&
+		l.countSeats(seats, isLevel) >= majority(len(seats)) && l.countSeats(seats, canVote) == len(seats)
+	if !isHeldUp {
+		l.unhinderedAt = l.now
+	}
+	return l.now-l.unhinderedAt > l.timers.Patience
 }
 
 // Wanted is how far the leader wants a segment's file to reach, or 0.

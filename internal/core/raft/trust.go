@@ -290,6 +290,8 @@ func (l *leader) stepDownIfDeposed() bool {
 	case l.countSeats(l.log.seats, l.distrusts) >= majority(len(l.log.seats)):
 		l.board.Warn(notice.LeaderStuck, "giving up term %d: a majority finds that writes are saved too slowly", l.hard.Term)
 		l.judge.tooSlowIn = l.hard.Term
+	case l.Space.needsRestartedVoters(l):
+		l.board.Warn(notice.LeaderStuck, "giving up term %d: full disks take no frames, and only an election can count the replicas that have restarted", l.hard.Term)
 	case l.cannotReadAMajority() && !l.caretaker && !l.draining(): // If it broke off a handover, its log would only win again.
 		// It can still replicate. To step down would leave it with the best log, and so cost a second election.
 		if l.offerHandover("the writes that several replicas forward arrive malformed"); l.draining() {

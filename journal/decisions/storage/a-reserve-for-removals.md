@@ -50,6 +50,7 @@ Each of these kept the disks full by itself, after the deletion had been taken.
 - **Steps gave way to a sampling that was a minute off.** On real ext4 that other files had filled to the last block, the first deletion let appends resume in 0.8 s, and most later ones in 15 to over 46. They now give way only to one that is due (`TestFullDisksAreFreedAtOnceEveryTime`).
 
 With the first two drafts 15 and 18 of 30 seeds of the two scenarios `deletion-on-full-disks*` failed. The scenarios were also given fewer other writers, since their live entries were as large as the reserve.
+That hid room-2. With the usual three writers 19 of 40 seeds stay full, and 3 of 40 with an archive. `TestADeletionFreesFullDisksBesideThreeBusyWriters` runs them so, and is marked.
 
 ## On real file systems
 
@@ -62,5 +63,7 @@ In 20 rounds of 20 the deletion was taken within 40 ms, and an append 0.3 to 2.4
 
 **A wrong guess:** that such steps could free any log, a segment at a time. Each collection copies again all that the last one copied. With a tenth of each segment live the room grows faster than that, and 100 segments were freed from a reserve of two.
 With half live the second step gains nothing (room-2, `TestFullDisksAreFreedThoughHalfOfEachSegmentIsLive`). The cure is a pass that extends the old base. It must not drop a tombstone whose value that base still has.
+That alone would not do. In the scenarios the old base, of 3.5 segments, lies at the very start of the log, so it must also be moved a segment at a time. Both need a base that lists packs of several passes, which is a new format.
+A reserve as large as the base was considered instead. It would refuse appends on a disk that is half empty.
 
 Under `delete_old` nothing is collected, so a deletion frees nothing. H90 is about a full archive, whose backlog no reserve on a disk can hold, and stays.
