@@ -77,7 +77,7 @@ type Config struct {
 
 // The log's limits.
 const (
-	MaxEntryBytes  = wire.MaxEntryBytes  // The key, value and headers of one entry.
+	MaxEntryBytes  = wire.MaxEntryBytes  // The key, value and headers of one entry, unless its topic's max.message.bytes allows more.
 	MaxAppendBytes = wire.MaxAppendBytes // The same, for all entries of one append.
 	MaxRemember    = wire.MaxKeep
 )

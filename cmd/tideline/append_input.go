@@ -67,8 +67,8 @@ func (f *recordFlags) values(source io.Reader) iter.Seq2[[]byte, error] {
 		return lineValues(source, input.Lines)
 	}
 	return func(yield func([]byte, error) bool) {
-		value, err := io.ReadAll(io.LimitReader(source, client.MaxEntryBytes+1))
-		if len(value) > client.MaxEntryBytes {
+		value, err := io.ReadAll(io.LimitReader(source, client.MaxAppendBytes+1))
+		if len(value) > client.MaxAppendBytes {
 			err = errValueTooLarge
 		}
 		yield(value, err)
@@ -76,12 +76,12 @@ func (f *recordFlags) values(source io.Reader) iter.Seq2[[]byte, error] {
 }
 
 var errValueTooLarge = exitError{exitRefused, fmt.Errorf(
-	"refused: too large: an entry has at most %d bytes\nSplit it, or store it elsewhere and append a reference to it.", client.MaxEntryBytes)}
+	"refused: too large: an entry has at most %d bytes\nSplit it, or store it elsewhere and append a reference to it.", client.MaxAppendBytes)}
 
 func lineValues(source io.Reader, format input.Format) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		text, _ := input.Text(source, "") // Only a charset can be wrong.
-		reader := bufio.NewReaderSize(text, client.MaxEntryBytes+len("\r\n"))
+		reader := bufio.NewReaderSize(text, client.MaxAppendBytes+len("\r\n"))
 		for number, ended := 1, false; !ended; number++ {
 			line, err := reader.ReadSlice('\n')
 			if ended = err == io.EOF; ended && len(line) == 0 {
@@ -89,7 +89,7 @@ func lineValues(source io.Reader, format input.Format) iter.Seq2[[]byte, error] 
 			}
 			value, malformed := format.Value(line)
 			switch {
-			case err == bufio.ErrBufferFull || len(value) > client.MaxEntryBytes:
+			case err == bufio.ErrBufferFull || len(value) > client.MaxAppendBytes:
 				err = errValueTooLarge
 			case err != nil && !ended:
 			case malformed != nil:

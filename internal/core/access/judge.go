@@ -86,7 +86,8 @@ func (r *Rights) lacksToWrite(user string, write wire.Write) string {
 		}
 		return lacksToUse(user, request.Client)
 	case *wire.TopicRequest:
-		if request.Action == wire.EraseStream && !r.Admin.CoverEverything() { // It has the whole log copied.
+		// An erasure has the whole log copied.
+		if (request.Action == wire.EraseStream || request.ChangesDefaults()) && !r.Admin.CoverEverything() {
 			return "administer the cluster"
 		}
 		// An append makes a stream, so it is no more to make the topic that shows it.

@@ -18,6 +18,7 @@ const mostAmplification, unpaidPauses = 16, 60
 // due is how much of the log must have aged before a partition has enough new records that have, and enough new bytes too.
 type due struct {
 	byRecords, byBytes wire.Index
+	byFirst            wire.Index // The same for the first new record, which is enough after max.compaction.lag.ms.
 	// probeAt, unless it is 0, says that the bytes were too few, and how many new records make it worth counting again.
 	probeAt wire.Offset
 }
@@ -129,11 +130,15 @@ func (m *compaction) consider(c *Cleaner, stream string, policy topicconfig.Poli
 	needed := max(1, kept*uint64(policy.DirtyPermille)/uint64(max(1000-policy.DirtyPermille, 1)))
 	needed = max(needed, uint64(floor.Between(clean, max(clean, base.Tree.End.Offset)))/2) // A pass also copies what was only carried.
 	dueAt, isKnown := m.dueAt[stream]
+	fresh := uint64(floor.Between(clean, c.State.EndOffset(stream)))
 	switch {
 	case aged == 0 || aged < base.CompactedAt || !c.hasRoomToCompact(int64(base.Bytes)):
 	case base.FormerEnd > clean, c.isRipe(base, policy.Compaction) && base.Tombstones > 0 && 2*base.Tombstones >= needed:
 		m.begin(c, stream, policy)
-	case uint64(floor.Between(clean, c.State.EndOffset(stream))) < needed:
+	case isKnown && policy.MaxLagMillis != topicconfig.Unlimited &&
+		min(aged, c.savedBefore(max(policy.MaxLagMillis, c.config.Pause.Milliseconds()))) >= dueAt.byFirst:
+		m.begin(c, stream, policy)
+	case fresh == 0, fresh < needed && policy.MaxLagMillis == topicconfig.Unlimited:
 		delete(m.dueAt, stream)
 	case !isKnown || dueAt.probeAt > 0 && floor.Between(clean, c.State.EndOffset(stream)) >= dueAt.probeAt:
 		m.probe(c, stream, clean, wire.Offset(needed), int64(base.Bytes)/mostAmplification)
@@ -145,11 +150,12 @@ func (m *compaction) consider(c *Cleaner, stream string, policy topicconfig.Poli
 // probe finds where in the log a stream had gained some records, and where also so many bytes.
 func (m *compaction) probe(c *Cleaner, stream string, clean, records wire.Offset, bytes int64) {
 	view, floor := c.State.View(stream), c.State.Rescues.Floor()
-	reached := due{byRecords: wire.Forever, byBytes: wire.Forever, probeAt: floor.Between(clean, view.Tree.End.Offset)*5/4 + 1}
+	reached := due{byRecords: wire.Forever, byBytes: wire.Forever, byFirst: wire.Forever, probeAt: floor.Between(clean, view.Tree.End.Offset)*5/4 + 1}
 	m.probes++
 	c.read(func(reader *store.Reader) error {
 		walker := packs.Walker{Source: reader}
 		err := walker.Walk(&view, func(end index.Place) bool { return end.Offset > clean }, func(item packs.Item) bool {
+			reached.byFirst = min(reached.byFirst, item.End.Index)
 			if bytes -= int64(item.Length); floor.Between(clean, item.End.Offset) < records {
 				return true
 			}
@@ -160,7 +166,7 @@ func (m *compaction) probe(c *Cleaner, stream string, clean, records wire.Offset
 		})
 		if lost, isLost := err.(*index.LostBlock); isLost && (isGivenUp(reader, lost.Block.At) || errors.Is(lost, packs.ErrNotCollected)) {
 			// Only a pass can see beneath that block.
-			reached, err = due{byRecords: min(reached.byRecords, lost.Block.End.Index), byBytes: lost.Block.End.Index}, nil
+			reached, err = due{byRecords: min(reached.byRecords, lost.Block.End.Index), byBytes: lost.Block.End.Index, byFirst: lost.Block.End.Index}, nil
 		}
 		return err
 	}, func(err error) {

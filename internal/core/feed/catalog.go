@@ -34,7 +34,7 @@ func (f *Feed) Catalog(reader *Reader, cluster wire.ClusterID, self wire.NodeID,
 			b := &catalogBuilder{Feed: f, self: self, user: reader.User, request: request, slot: request.From, query: q, listing: listing}
 			b.catalog = &wire.Catalog{
 				ID: request.ID, Cluster: cluster, Term: term, Leader: leader, Listing: request.ListTopics || request.ListStreams,
-				Founding: f.node.Founding(),
+				Founding: f.node.Founding(), Defaults: f.state.Topics.Defaults(),
 			}
 			return b.step
 		}

@@ -78,6 +78,9 @@ func (f *formats) checkCommands(commands []wire.Command) {
 
 // refusalOf is for the node that a client asks, since a leader of the release before could not parse the write.
 func (f *formats) refusalOf(write wire.Write) *wire.Result {
+	if request, isAppend := write.(*wire.AppendRequest); isAppend && request.HasLarge && f.current < 9 {
+		return new(wire.Refusal(wire.TooLarge, "an entry has at most %d bytes until the upgrade is finalized", wire.MaxEntryBytes))
+	}
 	if needed := wire.FormatOf(write); needed > f.current {
 		return &wire.Result{Code: wire.Unsafe, Detail: fmt.Sprintf("that needs format %d: run 'tideline upgrade finalize' first", needed)}
 	}

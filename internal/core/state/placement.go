@@ -74,6 +74,7 @@ func (w *Placement) chargeSlice(batches int) {
 		w.decision = Decision{Result: *refusal}
 		return
 	}
+	p.topics.Stamp(&w.request.Append)
 	w.unplaced = w.request.Batches
 	w.decision = Decision{Command: &w.request.Append, Result: wire.Result{Index: p.entries}}
 }

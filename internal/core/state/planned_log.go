@@ -13,6 +13,8 @@ type plannedLog struct{ p *Planner }
 
 func (l plannedLog) Entries() wire.Index { return l.p.entries }
 
+func (l plannedLog) Format() wire.Format { return l.p.state.Format() }
+
 func (l plannedLog) Outset() wire.Outset { return presentOutset(l.p.state) }
 
 func (l plannedLog) NextOffset(stream string) wire.Offset { return l.p.nextOffset(stream) }

@@ -138,6 +138,7 @@ func (p *Planner) append(request *wire.AppendRequest, hasRoom bool, charge quota
 		return Decision{Result: *refusal}
 	}
 
+	p.topics.Stamp(&request.Append)
 	decision := Decision{Command: &request.Append, Result: wire.Result{Index: p.entries}}
 	for i, part := range request.Batches {
 		stream := first
@@ -192,6 +193,9 @@ func (p *Planner) finishAppend(request *wire.AppendRequest, client table.Spot[cl
 	decision.Result.Offset = request.Batches[0].Batch.Offset()
 	if len(request.Targets) > 0 && request.Targets[0].Addressing == wire.AsTopic {
 		decision.Result.Stream = request.Batches[0].Stream
+	}
+	if first := request.Batches[0].Batch; request.ToTopic && first.IsStamped() {
+		decision.Result.Sequence = wire.Sequence(first.MaxTime())
 	}
 	p.entries += wire.Index(decision.Entries)
 	if request.Rider != nil {

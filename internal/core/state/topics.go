@@ -38,6 +38,7 @@ func (s *State) Topic(name string) wire.TopicView {
 		view.Ends = []wire.Offset{wire.Offset(s.Entries())}
 		return view
 	}
+	view.Inherits = s.Topics.Get(name).Partitions > 0
 	for partition := range int(view.Partitions) {
 		view.Ends = append(view.Ends, s.EndOffset(wire.PartitionStream(name, partition)))
 	}
@@ -45,6 +46,10 @@ func (s *State) Topic(name string) wire.TopicView {
 }
 
 func (s *State) setTopic(command *wire.SetTopic) {
+	if command.Name == wire.TopicDefaults { // It has no streams.
+		s.Topics.Apply(command, s.applying.frame)
+		return
+	}
 	isMadeAgain := s.Topics.Has(command.Name) && s.topic(command.Name).Partitions == 0
 	s.Topics.Apply(command, s.applying.frame)
 	stream := table.KeyOf(command.Name) // It gets a row, so that listing the streams finds an empty topic too.
@@ -108,16 +113,16 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 // Partitions is how many partitions a topic has, or 0 if there is no such topic.
 func (s *State) Partitions(topic string) int { return int(s.topic(topic).Partitions) }
 
-// mayBeScreened reports whether checkPolicies could refuse a batch for a stream.
+// mayBeScreened reports whether checkPolicies could refuse a small batch for a stream, or its topic may stamp it.
 func (p *Planner) mayBeScreened(stream string) bool {
 	if p.txns.IsReserved(stream) || p.hiddenOffsets.mayRevive(p, stream) {
 		return true
 	}
-	if !p.topics.MayScreen() && !p.tickets.HoldsAny() {
+	if !p.topics.MayScreenRows() && !p.tickets.HoldsAny() {
 		return false
 	}
 	name, _, isPartition := wire.StreamPartition(stream)
-	return isPartition && (p.topics.Policy(name).ScreensAppends() || p.tickets.IsHeld(name))
+	return isPartition && (p.topics.Policy(name).ScreensRows() || p.tickets.IsHeld(name))
 }
 
 // checkPolicies returns the refusal of the first of these batches of a request that its stream or topic will not take, or nil.

@@ -250,7 +250,7 @@ func (b *AppendBundle) findStarts() bool {
 	b.starts = make([]rowStart, 1, b.rows.Len()+1)
 	for i := range b.rows.Len() {
 		row := b.rows.At(i)
-		if row.IsPlain() && (row.Length() < BatchHeaderBytes || row.Length() > maxPlainBytes) ||
+		if row.IsPlain() && (row.Length() < BatchHeaderBytes || row.Length() > MaxPlainBytes) ||
 			!row.IsPlain() && (*row != Row{} || int(b.starts[b.Len()].whole) == len(b.whole)) {
 			return false
 		}

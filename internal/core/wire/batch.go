@@ -41,7 +41,7 @@ const (
 	batchCountAt      = 57
 
 	batchMagic = 2
-	// batchCodecMask is the only attributes allowed. The others belong to transactions, compaction and broker times.
+	// batchCodecMask is the only attributes that a client may set. The others belong to transactions, compaction and batchStamped.
 	batchCodecMask = 7
 )
 
@@ -200,28 +200,33 @@ type Expanded struct {
 	records   []byte
 	count     int
 	firstTime int64
+	isStamped bool // Every record has the firstTime.
 }
 
 // Expand decompresses an intact batch of the log, within a bound. It copies nothing of one that is not compressed.
-func (b Batch) Expand() (Expanded, error) { return b.expand(compression.ExpandStored) }
+func (b Batch) Expand() (Expanded, error) {
+	return b.expand(compression.ExpandStored, batchCodecMask|batchStamped)
+}
 
 // expandNew is Expand for a batch that is not yet in the log, and so can still be refused.
-func (b Batch) expandNew() (Expanded, error) { return b.expand(compression.ExpandPortable) }
+func (b Batch) expandNew() (Expanded, error) {
+	return b.expand(compression.ExpandPortable, batchCodecMask)
+}
 
-func (b Batch) expand(decompress func(compression.Codec, []byte) ([]byte, error)) (Expanded, error) {
+func (b Batch) expand(decompress func(compression.Codec, []byte) ([]byte, error), allowed uint16) (Expanded, error) {
 	attributes := binary.BigEndian.Uint16(b[batchAttributesAt:])
-	if attributes&^batchCodecMask != 0 {
+	if attributes&^allowed != 0 {
 		return Expanded{}, fmt.Errorf("%w: batch attributes %#x are not supported", ErrMalformed, attributes)
 	}
 	count := b.Count()
 	if count < 1 || int(binary.BigEndian.Uint32(b[batchLastDeltaAt:])) != count-1 {
 		return Expanded{}, fmt.Errorf("%w: the batch's record count is wrong", ErrMalformed)
 	}
-	records, err := decompress(compression.Codec(attributes), b[BatchHeaderBytes:])
+	records, err := decompress(compression.Codec(attributes&batchCodecMask), b[BatchHeaderBytes:])
 	if err != nil {
 		return Expanded{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	return Expanded{records, count, b.FirstTime()}, nil
+	return Expanded{records, count, b.baseTime(), b.IsStamped()}, nil
 }
 
 // Size is the length of the records, with their framing.
@@ -240,6 +245,9 @@ func (e Expanded) ScanInto(record *RawRecord, visit func()) error {
 		record.readFrom(&c, e.firstTime, delta)
 		if c.failed {
 			return fmt.Errorf("%w: record %d of the batch does not parse", ErrMalformed, delta)
+		}
+		if e.isStamped {
+			record.Time = e.firstTime
 		}
 		visit()
 	}

@@ -110,7 +110,8 @@ type Catalog struct {
 	Cursors  []Cursor // One for each that was named, in order, whether it exists or not.
 	Txns     []TxnView
 	Users    Users
-	Entries  Index // Of the log, and no less than any of those cursors' positions.
+	Defaults Settings // For topics. Only a door in the same process is told, so it is not encoded.
+	Entries  Index    // Of the log, and no less than any of those cursors' positions.
 }
 
 // Size is about how much memory the catalog takes, and no less than its encoding.
@@ -142,8 +143,10 @@ const viewBytes = 96
 type TopicView struct {
 	Name string
 	Topic
-	Ends   []Offset
-	Denied bool // The user has no right to it, so it is shown as if it did not exist.
+	Ends []Offset
+	// Inherits says that Catalog.Defaults hold for it, as they do unless only its stream implies it. It is not encoded either.
+	Inherits bool
+	Denied   bool // The user has no right to it, so it is shown as if it did not exist.
 }
 
 // Has reports whether the topic exists and has the partition.

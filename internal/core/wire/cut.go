@@ -62,14 +62,14 @@ func (b Batch) Cut(judge func(Offset, *RawRecord) Cause, visit func(Section)) er
 		if section.Cause = causes[section.Skip]; section.Cause == Live {
 			if section.Count == 0 {
 				builder = NewBatchBuilder(BatchHeaderBytes + record.Size() + recordFramingEstimate)
-				builder.firstTime, builder.hasFirstTime = b.FirstTime(), true
+				builder.firstTime, builder.hasFirstTime = b.baseTime(), true
 			}
 			builder.copy(&record, nil)
 		}
 		section.Count++
 		if next := section.Skip + section.Count; next == len(causes) || causes[next] != section.Cause {
 			if section.Cause == Live {
-				section.Batch = builder.finishLike(b)
+				section.Batch = builder.finishLike(b).stampedLike(b)
 				section.Batch.Place(b.Offset()+Offset(section.Skip), b.Epoch())
 			}
 			visit(section)
@@ -82,10 +82,10 @@ func (b Batch) Cut(judge func(Offset, *RawRecord) Cause, visit func(Section)) er
 func (b Batch) Halve(at Offset) (head, tail Batch, err error) {
 	skip := 0
 	builder, blanks := NewBatchBuilder(len(b)), NewBatchBuilder(BatchHeaderBytes)
-	builder.firstTime, builder.hasFirstTime = b.FirstTime(), true
+	builder.firstTime, builder.hasFirstTime = b.baseTime(), true
 	err = b.Scan(func(record RawRecord) {
 		if b.Offset()+Offset(skip) < at {
-			blanks.copy(&RawRecord{Time: b.FirstTime()}, nil)
+			blanks.copy(&RawRecord{Time: b.baseTime()}, nil)
 			skip++
 		} else {
 			builder.copy(&record, nil)
@@ -101,7 +101,7 @@ func (b Batch) Halve(at Offset) (head, tail Batch, err error) {
 	}
 	head = blanks.Finish()
 	head.Place(b.Offset(), b.Epoch())
-	tail.Place(at, b.Epoch())
+	tail.stampedLike(b).Place(at, b.Epoch())
 	return head, tail, nil
 }
 

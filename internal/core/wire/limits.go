@@ -10,7 +10,8 @@ import (
 
 // The limits that every door enforces.
 const (
-	// MaxEntryBytes bounds one entry's key, value and headers together.
+	// MaxEntryBytes is the most that every stream takes of one entry's key, value and headers together. A larger entry is for the
+	// leader to judge, by its batch's size as it is sent and its topic's max.message.bytes.
 	MaxEntryBytes = 1 << 20
 	// MaxHeaders bounds the number of one entry's headers.
 	MaxHeaders = 1024

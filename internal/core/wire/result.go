@@ -108,7 +108,7 @@ type Result struct {
 	Code     Code
 	Index    Index    // Of a saved append's first entry. The others follow it without a gap.
 	Offset   Offset   // Of that same entry. If not 0, it asks a Kafka door for a ReadBack with Unchecked, and for RetryHints.Sighted with Busy.
-	Sequence Sequence // The client's last saved sequence number, where that was asked or is the trouble. Or the log's age: see RetryHints.
+	Sequence Sequence // The client's last saved sequence number, where that was asked or is the trouble. Or the log's age: see RetryHints. Or a produced batch's stamp.
 	Repeat   bool     // With success: an earlier try saved the append, and this one added nothing.
 	NoRow    bool     // With Unchecked or Busy: the log remembers nothing of what this Kafka producer sent to the stream.
 	Unsure   bool     // With Gone: what could tell whether the read has lost an entry is itself deleted or forgotten.

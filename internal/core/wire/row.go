@@ -36,15 +36,15 @@ const (
 	rowConditional   = 1 << 6
 )
 
-// maxPlainBytes is where rows stop paying: larger batches cost more to copy into a bundle than to decide by themselves.
-const maxPlainBytes = 32 << 10
+// MaxPlainBytes is where rows stop paying: larger batches cost more to copy into a bundle than to decide by themselves.
+const MaxPlainBytes = 32 << 10
 
 // MaxPlainBatches is the most rows that one append has.
 const MaxPlainBatches = 32
 
 // isPlain reports whether a request that has passed its Check says nothing that rows cannot.
 func (r *AppendRequest) isPlain() bool {
-	if r.Rider != nil || len(r.Batches) > MaxPlainBatches || r.ToTopic && (len(r.Conditions) > 0 || !r.RetryHints.fitsRow()) {
+	if r.Rider != nil || r.HasLarge || len(r.Batches) > MaxPlainBatches || r.ToTopic && (len(r.Conditions) > 0 || !r.RetryHints.fitsRow()) {
 		return false
 	}
 	for _, target := range r.Targets {
@@ -58,7 +58,7 @@ func (r *AppendRequest) isPlain() bool {
 			conditions = conditions[1:]
 		}
 	}
-	return bytes <= maxPlainBytes && len(conditions) == 0
+	return bytes <= MaxPlainBytes && len(conditions) == 0
 }
 
 // carriesFirstOf reports whether the batch's row can hold the next condition. They keep their order, since a refusal names the

@@ -8,6 +8,9 @@ import (
 const (
 	// WholeLogTopic is the read-only topic that shows every entry, with its index as its offset.
 	WholeLogTopic = "_all"
+	// TopicDefaults is the name under which the cluster's defaults for topics are changed and kept, as the settings of a topic that has
+	// no partitions. It needs format 9.
+	TopicDefaults = WholeLogTopic
 	// MaxPartitions bounds one topic's partitions.
 	MaxPartitions = 1024
 	// MaxAllPartitions bounds the partitions of all topics that were created, and so the work of describing them.
@@ -150,6 +153,11 @@ type TopicRequest struct {
 	Changes    []SettingChange
 	Birth      *Birth // If not nil, no other topic of that name will do.
 	Owner      string // The user who asks, if there is security. The session sets it.
+}
+
+// ChangesDefaults reports whether the request is about TopicDefaults.
+func (r *TopicRequest) ChangesDefaults() bool {
+	return r.Name == TopicDefaults && (r.Action == ChangeSettings || r.Action == ReplaceSettings)
 }
 
 // TextBytes is about how much memory the request's names and values take.

@@ -35,6 +35,8 @@ type AppendRequest struct {
 	ToTopic bool
 	// Keyless says that some record has no key. Check sets it, so that the leader need not look at the records.
 	Keyless bool
+	// HasLarge says likewise that some entry has over MaxEntryBytes. It needs format 9.
+	HasLarge bool
 	// RetryHints is what the Kafka door has seen of a producer.
 	RetryHints RetryHints
 
@@ -161,9 +163,10 @@ func (r *AppendRequest) check() (Code, error) {
 	if numbered {
 		r.Digest = contents.sum()
 	}
+	r.HasLarge = largest > MaxEntryBytes
 	switch encoded := EstimateSize(&r.Append); {
-	case largest > MaxEntryBytes:
-		return TooLarge, fmt.Errorf("an entry has %d bytes, and the limit is %d", largest, MaxEntryBytes)
+	case largest > MaxAppendBytes:
+		return TooLarge, fmt.Errorf("an entry has %d bytes, and the limit is %d", largest, MaxAppendBytes)
 	case total > MaxAppendBytes:
 		return TooLarge, fmt.Errorf("the append has %d bytes, and the limit is %d", total, MaxAppendBytes)
 	case encoded > MaxEncodedAppendBytes:
@@ -218,7 +221,7 @@ func (r *AppendRequest) Fields(c *Codec) {
 	List(c, &r.Conditions)
 	List(c, &r.Targets)
 	hasRider := r.Rider != nil
-	c.Flags(&r.ToTopic, &r.Keyless, &hasRider)
+	c.Flags(&r.ToTopic, &r.Keyless, &hasRider, &r.HasLarge)
 	codeIf(c, &r.Rider, hasRider)
 	if r.ToTopic {
 		r.RetryHints.code(c)

@@ -55,6 +55,9 @@ func (c *Conn) produce(x *exchange, request *kmsg.ProduceRequest) {
 				if code == protocol.None {
 					part.BaseOffset = int64(result.Offset)
 				}
+				if result.Code == wire.OK && result.Sequence != 0 && request.TransactionID == nil {
+					part.LogAppendTime = int64(result.Sequence)
+				}
 				detail := result.Detail
 				if result.Repeat {
 					detail = repeatMessage

@@ -145,7 +145,7 @@ func (c *comparison) compare(entries *wire.Entries) {
 	switch {
 	case !isOwn && c.further == 0:
 		c.refuse() // The batch that should be here has been given up.
-	case isOwn && c.further > 0 && saved.MaxTime() < c.sent.Records.FirstTime()-furtherMillis:
+	case isOwn && c.further > 0 && saved.SentTime() < c.sent.Records.FirstTime()-furtherMillis:
 		c.vouch()
 	case isOwn && mark.Epoch < c.sent.Mark.Epoch && c.mayBeIn(saved) && !c.yields():
 		c.refuse() // A match that yields does not end the search, since an older batch may be the very original.

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -16,26 +17,29 @@ import (
 // setting is one line of a description of a topic or a broker.
 type setting struct {
 	topicconfig.Key
-	own string // Empty if the default holds.
+	own, cluster string // Empty if the topic has none of its own, and if the cluster has no default.
 }
 
-func (s setting) value() *string {
-	if s.own != "" {
-		return &s.own
+// layers lists the values that the setting has, beginning with the one that holds.
+func (s setting) layers() (layers []kmsg.DescribeConfigsResponseResourceConfigConfigSynonym) {
+	add := func(name, value string, source kmsg.ConfigSource) {
+		layers = append(layers, kmsg.DescribeConfigsResponseResourceConfigConfigSynonym{Name: name, Value: &value, Source: source})
 	}
-	return &s.Default
-}
-
-func (s setting) source() kmsg.ConfigSource {
 	if s.own != "" {
-		return kmsg.ConfigSourceDynamicTopicConfig
+		add(s.Name, s.own, kmsg.ConfigSourceDynamicTopicConfig)
 	}
-	return kmsg.ConfigSourceDefaultConfig
+	if s.cluster != "" {
+		add(cmp.Or(s.Broker, s.Name), s.cluster, kmsg.ConfigSourceDynamicDefaultBrokerConfig)
+	}
+	if len(layers) == 0 {
+		add(s.Name, s.Default, kmsg.ConfigSourceDefaultConfig)
+	}
+	return layers
 }
 
-// topicSettings fills in the defaults. Tools write a description back, so each must be a value that changes nothing when it is set.
-// No age or size is, since the cluster's retention takes only what is beyond both, and measures the log of all topics together.
-func (c *Conn) topicSettings(catalog *wire.Catalog, own wire.Settings) []setting {
+// topicSettings fills in the defaults. Tools write a description back, so each must be a value that removes and refuses nothing more when it
+// is set. No age or size is, since the cluster's retention takes only what is beyond both, and measures the log of all topics together.
+func (c *Conn) topicSettings(catalog *wire.Catalog, own wire.Settings, inherits bool) []setting {
 	return mapped(topicconfig.Keys(), func(key topicconfig.Key) setting {
 		switch {
 		case key.Name == topicconfig.MinInSyncReplicas:
@@ -43,18 +47,31 @@ func (c *Conn) topicSettings(catalog *wire.Catalog, own wire.Settings) []setting
 		case key.IsRetention() && (catalog.Expires || c.config.Expires):
 			key.Default = topicconfig.LeftToCluster
 		}
-		return setting{key, own.Get(key.Name)}
+		one := setting{Key: key, own: own.Get(key.Name)}
+		if inherits {
+			one.cluster = catalog.Defaults.Get(key.Name)
+		}
+		return one
 	})
 }
 
-func (c *Conn) brokerSettings(catalog *wire.Catalog) []setting {
-	return mapped([]topicconfig.Key{
+// brokerSettings describes one broker, or with no name only the defaults that have been set for all.
+func (c *Conn) brokerSettings(catalog *wire.Catalog, broker string) (settings []setting) {
+	for _, one := range c.topicSettings(catalog, nil, true) {
+		if one.Broker != "" && (broker != "" || one.cluster != "") {
+			one.Name = one.Broker
+			settings = append(settings, one)
+		}
+	}
+	if broker == "" {
+		return settings
+	}
+	return append(settings, mapped([]topicconfig.Key{
 		{Name: "auto.create.topics.enable", Type: topicconfig.Boolean, Default: strconv.FormatBool(c.config.CreateTopics)},
 		{Name: "default.replication.factor", Type: topicconfig.Int, Default: strconv.Itoa(replicationFactor(catalog))},
 		{Name: "delete.topic.enable", Type: topicconfig.Boolean, Default: "true"},
-		{Name: "message.max.bytes", Type: topicconfig.Int, Default: strconv.Itoa(wire.MaxAppendBytes)},
 		{Name: "num.partitions", Type: topicconfig.Int, Default: strconv.Itoa(c.config.TopicPartitions)},
-	}, func(key topicconfig.Key) setting { return setting{Key: key} })
+	}, func(key topicconfig.Key) setting { return setting{Key: key} })...)
 }
 
 func (c *Conn) describeConfigs(x *exchange, request *kmsg.DescribeConfigsRequest) {
@@ -63,26 +80,28 @@ func (c *Conn) describeConfigs(x *exchange, request *kmsg.DescribeConfigsRequest
 	c.consult(x, current(names), func(catalog *wire.Catalog) {
 		for i, asked := range request.Resources {
 			answer := kmsg.DescribeConfigsResponseResource{ResourceType: asked.ResourceType, ResourceName: asked.ResourceName}
-			isTopic := asked.ResourceType == kmsg.ConfigResourceTypeTopic
+			isTopic, view := asked.ResourceType == kmsg.ConfigResourceTypeTopic, &catalog.Topics[i]
 			var settings []setting
 			switch {
 			case asked.ResourceType == kmsg.ConfigResourceTypeBroker:
-				settings = c.brokerSettings(catalog)
+				settings = c.brokerSettings(catalog, asked.ResourceName)
 			case !isTopic:
-				answer.ErrorCode, answer.ErrorMessage = protocol.InvalidRequest, new("only topics and brokers have settings")
-			case catalog.Topics[i].Partitions == 0:
-				answer.ErrorCode = absent(&catalog.Topics[i])
+				answer.ErrorCode, answer.ErrorMessage = protocol.InvalidRequest, new(onlyTopicsAndBrokers)
+			case view.Partitions == 0:
+				answer.ErrorCode = absent(view)
 			default:
-				settings = c.topicSettings(catalog, catalog.Topics[i].Settings)
+				settings = c.topicSettings(catalog, view.Settings, view.Inherits)
 			}
 			for _, one := range chosen(settings, asked.ConfigNames) {
-				answer.Configs = append(answer.Configs, one.describe(!isTopic, request.IncludeSynonyms))
+				answer.Configs = append(answer.Configs, one.describe(!isTopic && one.Broker == "", request.IncludeSynonyms))
 			}
 			c.grow(x, settingBytes*len(answer.Configs))
 			response.Resources = append(response.Resources, answer)
 		}
 	})
 }
+
+const onlyTopicsAndBrokers = "only topics and brokers have settings"
 
 // settingBytes is about what one setting takes in a response, built and then encoded.
 const settingBytes = 256
@@ -93,18 +112,17 @@ func chosen(settings []setting, names []string) []setting {
 		if len(names) > 0 {
 			return !slices.Contains(names, one.Name)
 		}
-		return one.own == "" && one.Minor
+		return one.own == "" && one.cluster == "" && one.Minor
 	})
 }
 
 func (s setting) describe(readOnly, withSynonyms bool) kmsg.DescribeConfigsResponseResourceConfig {
+	layers := s.layers()
 	described := kmsg.DescribeConfigsResponseResourceConfig{
-		Name: s.Name, Value: s.value(), ConfigType: kmsg.ConfigType(s.Type), ReadOnly: readOnly, IsDefault: s.own == "", Source: s.source(),
+		Name: s.Name, Value: layers[0].Value, ConfigType: kmsg.ConfigType(s.Type), ReadOnly: readOnly, IsDefault: s.own == "", Source: layers[0].Source,
 	}
 	if withSynonyms {
-		described.ConfigSynonyms = []kmsg.DescribeConfigsResponseResourceConfigConfigSynonym{
-			{Name: s.Name, Value: described.Value, Source: described.Source},
-		}
+		described.ConfigSynonyms = layers
 	}
 	return described
 }
@@ -120,6 +138,14 @@ type alteration struct {
 func (a *alteration) add(op wire.SettingOp, name string, value *string) {
 	if value == nil && op != wire.ResetValue {
 		a.flaw = flaw{protocol.InvalidConfig, fmt.Sprintf("the setting %.80q has no value", name)}
+	}
+	if a.ChangesDefaults() && a.flaw.code == protocol.None {
+		key, err := topicconfig.ForBroker(name)
+		if err != nil {
+			a.flaw = flaw{protocol.InvalidConfig, err.Error()}
+			return
+		}
+		name = key.Name
 	}
 	a.Changes = append(a.Changes, wire.SettingChange{Op: op, Setting: wire.Setting{Name: name, Value: protocol.Text(value)}})
 }
@@ -140,8 +166,15 @@ func checkQuorum(catalog *wire.Catalog, changes []wire.SettingChange) flaw {
 
 func newAlteration(action wire.TopicAction, kind kmsg.ConfigResourceType, name string, dryRun bool) *alteration {
 	a := &alteration{TopicRequest: wire.TopicRequest{Action: action, Name: name, DryRun: dryRun}}
-	if kind != kmsg.ConfigResourceTypeTopic {
-		a.flaw = flaw{protocol.InvalidRequest, "only a topic's settings can be changed: a broker's are in its config file"}
+	switch {
+	case kind == kmsg.ConfigResourceTypeBroker && name == "":
+		a.Name = wire.TopicDefaults
+	case kind == kmsg.ConfigResourceTypeBroker:
+		a.flaw = flaw{protocol.InvalidRequest, "one broker's settings are in its config file: set the topics' defaults for all, with --entity-default"}
+	case kind != kmsg.ConfigResourceTypeTopic:
+		a.flaw = flaw{protocol.InvalidRequest, onlyTopicsAndBrokers}
+	case a.ChangesDefaults():
+		a.flaw = flaw{protocol.InvalidTopic, "the whole log has no settings"}
 	}
 	return a
 }
@@ -204,7 +237,7 @@ func refuseRepeats(alterations []*alteration) {
 // submitAlteration has the leader decide. One with a flaw becomes a dry run, since a client must first be told that it has no
 // right to the topic, or that the topic exists: tools create theirs at every start, and go on only after that answer.
 func (c *Conn) submitAlteration(x *exchange, catalog *wire.Catalog, a *alteration, answer func(protocol.Code, *string)) {
-	if a.flaw.code == protocol.InvalidRequest {
+	if a.flaw.code == protocol.InvalidRequest || a.flaw.code == protocol.InvalidTopic {
 		answer(a.flaw.code, &a.flaw.detail)
 		return
 	}

@@ -19,17 +19,22 @@ const namedTwice = "the request names this topic twice"
 
 // changeTopic puts the outcome of a request about a topic in its place in a response.
 func (c *Conn) changeTopic(x *exchange, request *wire.TopicRequest, then func(protocol.Code, *string, *wire.Result)) {
-	if !wire.IsTopicName(request.Name) {
+	if !wire.IsTopicName(request.Name) && !request.ChangesDefaults() {
 		then(protocol.InvalidTopic, new("a topic's name has up to 249 letters, digits, '.', '_' and '-', and is not _all"), new(wire.Result))
 		return
 	}
+	isAboutCluster := request.ChangesDefaults() // The replica takes the request over.
 	writeTopic(c, x, request, func(result *wire.Result) {
 		if result.Code == wire.Overtaken {
 			sendAway(c)
 		} else if result.Code == wire.NotLeader || result.Code == wire.Unavailable {
 			c.leaving = errNoLeader
 		}
-		then(protocol.TopicCode(result.Code), protocol.Nullable(result.Detail), result)
+		code := protocol.TopicCode(result.Code)
+		if code == protocol.TopicAuthorizationFailed && isAboutCluster {
+			code = protocol.ClusterAuthorizationFailed
+		}
+		then(code, protocol.Nullable(result.Detail), result)
 	})
 }
 
@@ -73,10 +78,11 @@ func (c *Conn) createdSettings(
 	x *exchange, catalog *wire.Catalog, accepted []wire.SettingChange,
 ) []kmsg.CreateTopicsResponseTopicConfig {
 	own, _ := topicconfig.Change(nil, accepted)
-	settings := chosen(c.topicSettings(catalog, own), nil)
+	settings := chosen(c.topicSettings(catalog, own, true), nil)
 	c.grow(x, settingBytes*len(settings))
 	return mapped(settings, func(one setting) kmsg.CreateTopicsResponseTopicConfig {
-		return kmsg.CreateTopicsResponseTopicConfig{Name: one.Name, Value: one.value(), Source: int8(one.source())}
+		holds := one.layers()[0]
+		return kmsg.CreateTopicsResponseTopicConfig{Name: one.Name, Value: holds.Value, Source: int8(holds.Source)}
 	})
 }
 

@@ -33,6 +33,7 @@ const (
 	TopicAuthorizationFailed           Code = 29
 	GroupAuthorizationFailed           Code = 30
 	ClusterAuthorizationFailed         Code = 31
+	InvalidTimestamp                   Code = 32
 	UnsupportedSASLMechanism           Code = 33
 	IllegalSASLState                   Code = 34
 	UnsupportedVersion                 Code = 35
@@ -108,6 +109,9 @@ func ProduceCode(result *wire.Result, batch wire.Batch) Code {
 	case wire.Invalid:
 		if batch.Damaged() {
 			return CorruptMessage // The one flaw that a retry may mend.
+		}
+		if result.Offset == wire.Misdated {
+			return InvalidTimestamp
 		}
 		return InvalidRecord
 	}

@@ -168,6 +168,9 @@ func topicRivals(r *wire.TopicRequest) (none rivals) {
 
 // narrow goes by the topic as it is. A call has no rivals if it will be refused for a plainer reason, or will change nothing.
 func (s stakes) narrow(undone rivals, r *wire.TopicRequest) (none rivals) {
+	if r.ChangesDefaults() { // What it removes depends on every topic.
+		return undone
+	}
 	if !wire.IsTopicName(r.Name) {
 		return none
 	}
@@ -182,7 +185,7 @@ func (s stakes) narrow(undone rivals, r *wire.TopicRequest) (none rivals) {
 	switch {
 	case refusal != nil || slices.Equal(settings, topic.Settings):
 		return none
-	case removesMore(topicconfig.PolicyOf(settings), topicconfig.PolicyOf(topic.Settings)):
+	case removesMore(s.topics.PolicyWith(settings), s.topics.Policy(r.Name)):
 		return undone
 	}
 	return rivals{slight: append(undone.slight, undone.grave...)}

@@ -190,7 +190,7 @@ type Batch struct {
 
 func BatchOf(batch wire.Batch, digest wire.Digest) Batch {
 	mark, _ := batch.Producer()
-	return Batch{mark, batch.Count(), batch.MaxTime(), batch.Offset(), digest}
+	return Batch{mark, batch.Count(), batch.SentTime(), batch.Offset(), digest}
 }
 
 func BatchOfRow(row *wire.Row, k table.Key, offset wire.Offset) Batch {

@@ -5,12 +5,15 @@ import (
 
 	"tideline/internal/core/state/parts"
 	"tideline/internal/core/state/quota"
+	"tideline/internal/core/topicconfig"
 	"tideline/internal/core/wire"
 )
 
 // Log is what a plan needs to know of the rest of the state, as that will be once all that is planned has been applied.
 type Log interface {
 	Entries() wire.Index
+	// Format is the one that has been applied.
+	Format() wire.Format
 	NextOffset(stream string) wire.Offset
 	// IsUnused reports whether a name could be a stream's and has never been.
 	IsUnused(name string) bool
@@ -32,6 +35,7 @@ type Plan struct {
 	table   *Table
 	log     Log
 	planned map[string]plannedTopic
+	date    int64
 }
 
 // NewPlan makes the plan for a term.
@@ -60,6 +64,7 @@ func (p *Plan) TopicDeleted(string) {}
 type plannedTopic struct {
 	command *wire.SetTopic
 	user    string // Who is then charged for it.
+	terms   *topicconfig.Terms
 }
 
 // Row is a topic's row as it will be, and who is charged for it.
@@ -74,6 +79,9 @@ func (p *Plan) Row(name string) (row wire.Topic, user string, exists bool) {
 }
 
 func (p *Plan) decide(request *wire.TopicRequest, hasRoom bool) parts.Decision {
+	if request.ChangesDefaults() {
+		return p.decideDefaults(request, hasRoom)
+	}
 	old, oldUser, exists := p.Row(request.Name)
 	topic, isFresh := old, !exists && p.log.IsUnused(request.Name)
 	if !isFresh {
@@ -130,8 +138,29 @@ func (p *Plan) decide(request *wire.TopicRequest, hasRoom bool) parts.Decision {
 	if p.Budget.Reserve(growth); request.Action == wire.DeleteTopic {
 		p.log.PlanDeletion(request.Name)
 	}
-	p.planned[request.Name] = plannedTopic{command, growth.User}
+	p.planned[request.Name] = plannedTopic{command, growth.User, topicconfig.TermsOf(topic.Settings)}
 	return parts.Decision{Command: command, Result: wire.Result{Sequence: wire.Sequence(topic.Birth)}}
+}
+
+// decideDefaults checks no quota. Only the cluster's administrators may ask, and there is one such row.
+func (p *Plan) decideDefaults(request *wire.TopicRequest, hasRoom bool) parts.Decision {
+	if p.log.Format() < 9 {
+		return parts.Decision{Result: *refuseUnfinalized("a default for topics")}
+	}
+	old, oldUser, exists := p.Row(wire.TopicDefaults)
+	settings, refusal := p.ChangeSettings(old.Settings, request)
+	switch {
+	case refusal != nil:
+		return parts.Decision{Result: *refusal}
+	case request.DryRun:
+		return parts.Decision{}
+	case !hasRoom:
+		return parts.RefuseFull()
+	}
+	command := &wire.SetTopic{Name: wire.TopicDefaults, Topic: wire.Topic{Settings: settings}, Owner: request.Owner}
+	p.Budget.Reserve(growthOf(command, old, oldUser, exists))
+	p.planned[command.Name] = plannedTopic{command, command.Owner, topicconfig.TermsOf(settings)}
+	return parts.Decision{Command: command}
 }
 
 // growthOf foresees what the table will charge for the topic's row, given that as Row has it.

@@ -10,23 +10,50 @@ import (
 
 // policies counts the topics whose settings need anything done, so that a log with none pays nothing for them.
 type policies struct {
-	screening, expiring, compacted int
-	changes                        uint64
+	screening, screeningRows, stamping, expiring, compacted int
+	changes                                                 uint64
 	// outliving were promised more than age. They are counted from the first time that anyone asks.
 	outliving int
 	age       int64
 	asked     bool
 }
 
-func policyOf(topic *wire.Topic) topicconfig.Policy {
-	policy := topicconfig.PolicyOf(topic.Settings)
+// policyOf is that of a row with these terms. One that is of no topic now has none.
+func policyOf(topic *wire.Topic, own, defaults *topicconfig.Terms) topicconfig.Policy {
+	if topic.Partitions == 0 {
+		own, defaults = nil, nil
+	}
+	policy := own.Over(defaults)
 	policy.RefusesAppends = topic.AwaitsCreation
 	return policy
+}
+
+func (t *Table) policyOf(r *row) topicconfig.Policy { return policyOf(&r.Topic, r.terms, t.defaults) }
+
+// Defaults hold for every topic that has a row with partitions, wherever that has no setting of its own.
+func (t *Table) Defaults() wire.Settings { return t.Get(wire.TopicDefaults).Settings }
+
+// followDefaults counts all topics again, if the defaults may have changed their policies.
+func (t *Table) followDefaults() {
+	old := t.defaults
+	if t.defaults = topicconfig.TermsOf(t.Defaults()); old == nil && t.defaults == nil {
+		return
+	}
+	t.policies = policies{changes: t.policies.changes + 1}
+	for slot := range t.rows.Slots() {
+		t.policies.count(t.policyOf(&t.rows.At(slot).Value), 1)
+	}
 }
 
 func (p *policies) count(policy topicconfig.Policy, change int) {
 	if policy.ScreensAppends() {
 		p.screening += change
+	}
+	if policy.ScreensRows() {
+		p.screeningRows += change
+	}
+	if policy.Stamps {
+		p.stamping += change
 	}
 	if policy.Compacted {
 		p.compacted += change
@@ -51,7 +78,7 @@ func (t *Table) PolicyAt(slot int) (name string, partitions int, policy topiccon
 		return "", 0, policy, false
 	}
 	row := t.rows.At(slot)
-	return row.Name, int(row.Value.Partitions), row.Value.policy, true
+	return row.Name, int(row.Value.Partitions), t.policyOf(&row.Value), true
 }
 
 // Outliving is how many topics were told that their records last longer than so many milliseconds.
@@ -60,7 +87,7 @@ func (t *Table) Outliving(age int64) int {
 	if !p.asked || p.age != age {
 		p.asked, p.age, p.outliving = true, age, 0
 		for slot := range t.rows.Slots() {
-			if t.rows.At(slot).Value.policy.PromisedMillis > age {
+			if t.policyOf(&t.rows.At(slot).Value).PromisedMillis > age {
 				p.outliving++
 			}
 		}
@@ -68,91 +95,77 @@ func (t *Table) Outliving(age int64) int {
 	return p.outliving
 }
 
-// Changes rises whenever a topic that existed is changed, and then has a promise of time. Replicas differ in it.
+// Changes rises whenever the defaults are changed, or a topic that existed is and then has a promise of time. Replicas differ in it.
 func (t *Table) Changes() uint64 { return t.policies.changes }
 
-// MayOutlive reports whether a change that is planned, and not yet applied, promises a topic more than so many milliseconds.
+// MayOutlive reports whether a change that is planned, and not yet applied, may promise a topic more than so many milliseconds.
 func (p *Plan) MayOutlive(age int64) bool {
-	return slices.ContainsFunc(slices.Sorted(maps.Keys(p.planned)), func(name string) bool { return p.Policy(name).PromisedMillis > age })
+	return p.IsPlanned(wire.TopicDefaults) ||
+		slices.ContainsFunc(slices.Sorted(maps.Keys(p.planned)), func(name string) bool { return p.Policy(name).PromisedMillis > age })
 }
 
 // Policy is a topic's, as it will be once all that is planned has been applied.
 func (p *Plan) Policy(name string) topicconfig.Policy {
 	if planned, found := p.planned[name]; found {
-		return policyOf(&planned.command.Topic)
+		return policyOf(&planned.command.Topic, planned.terms, p.defaults())
 	}
-	return p.table.Policy(name)
+	if stored := p.table.rows.Get(name); stored != nil {
+		return policyOf(&stored.Topic, stored.terms, p.defaults())
+	}
+	return topicconfig.PolicyOf(nil)
 }
 
-// MayScreen reports whether any topic's settings could refuse a batch.
-func (p *Plan) MayScreen() bool { return p.table.policies.screening > 0 || len(p.planned) > 0 }
-
-// CheckBatches returns the refusal of the first of these batches of a request that its topic's settings forbid, or nil.
-func (p *Plan) CheckBatches(request *wire.AppendRequest, batches []wire.StreamBatch) *wire.Result {
-	if !p.MayScreen() || request.IsPiece() {
-		return nil
+func (p *Plan) defaults() *topicconfig.Terms {
+	if planned, found := p.planned[wire.TopicDefaults]; found {
+		return planned.terms
 	}
-	for _, part := range batches {
-		name, partition, isPartition := wire.StreamPartition(part.Stream)
-		if !isPartition {
-			continue
-		}
-		policy := p.Policy(name)
-		if policy.RefusesAppends {
-			if row, _, _ := p.Row(name); partition >= len(row.Starts) {
-				continue // The topic never had this partition.
-			}
-			return new(wire.Refusal(wire.NoTopic, "topic %q was deleted, and an append would bring it back without its partitions and settings: create it again", name))
-		}
-		keyless := policy.Compacted && request.Keyless && (len(request.Batches) == 1 || hasKeylessRecord(part.Batch))
-		if refusal := CheckPolicy(name, policy, part.Batch, keyless); refusal != nil {
-			return refusal
-		}
-	}
-	return nil
+	return p.table.defaults
 }
 
-func CheckPolicy(topic string, policy topicconfig.Policy, batch wire.Batch, keyless bool) *wire.Result {
-	if int64(len(batch)) > policy.MaxBatchBytes {
-		return new(wire.Refusal(wire.TooLarge, "the batch has %d bytes, and topic %q has max.message.bytes=%d", len(batch), topic, policy.MaxBatchBytes))
-	}
-	if policy.Compacted && keyless {
-		return new(wire.Refusal(wire.Invalid, "topic %q is compacted, so each of its records needs a key", topic))
-	}
-	return nil
+// PolicyWith is that of a topic which is given these settings.
+func (p *Plan) PolicyWith(settings wire.Settings) topicconfig.Policy {
+	return topicconfig.TermsOf(settings).Over(p.defaults())
 }
 
-func hasKeylessRecord(batch wire.Batch) (found bool) {
-	_ = batch.Scan(func(record wire.RawRecord) { found = found || record.Key == nil }) // It has passed Check.
-	return found
-}
-
-// ChangeSettings returns what a request makes of a topic's settings, or its refusal.
+// ChangeSettings returns what a request makes of a topic's settings or of the defaults, or its refusal.
 func (p *Plan) ChangeSettings(old wire.Settings, request *wire.TopicRequest) (wire.Settings, *wire.Result) {
 	if len(old) == 0 && len(request.Changes) == 0 { // As for most creations.
 		return old, nil
 	}
-	base := old
+	base, defaults := old, wire.Settings(nil)
 	if request.Action == wire.ReplaceSettings {
 		base = nil
 	}
-	settings, err := topicconfig.Change(base, request.Changes)
+	if !request.ChangesDefaults() {
+		row, _, _ := p.Row(wire.TopicDefaults)
+		defaults = row.Settings
+	}
+	settings, err := topicconfig.ChangeOver(defaults, base, request.Changes)
 	if err != nil {
 		return nil, &wire.Result{Code: wire.BadSetting, Detail: err.Error()}
 	}
+	if name := topicconfig.NeedsFormat9(settings); name != "" && p.log.Format() < 9 {
+		return nil, refuseUnfinalized("that value of " + name)
+	}
 	// Such a promise stops all deletion, so one user could fill the disks with it. One that was made earlier may stay.
-	allowed := max(p.Limits.LeastAgeMillis, topicconfig.PolicyOf(old).PromisedMillis)
-	if (p.Limits.DeleteOld || p.log.MayDeleteOld()) && topicconfig.PolicyOf(settings).PromisedMillis > allowed {
+	promise := func(settings wire.Settings) int64 {
+		return topicconfig.TermsOf(settings).Over(topicconfig.TermsOf(defaults)).PromisedMillis
+	}
+	if (p.Limits.DeleteOld || p.log.MayDeleteOld()) && promise(settings) > max(p.Limits.LeastAgeMillis, promise(old)) {
 		return nil, new(wire.Refusal(wire.BadSetting, "with delete_old this cluster is sure to keep a record for only %d ms, so no topic "+
 			"can be compacted or have a longer retention.ms: ask the operator for an archive", p.Limits.LeastAgeMillis))
 	}
 	return settings, nil
 }
 
+func refuseUnfinalized(what string) *wire.Result {
+	return new(wire.Refusal(wire.BadSetting, "%s needs format 9: run 'tideline upgrade finalize' first", what))
+}
+
 // Policy is a topic's.
 func (t *Table) Policy(topic string) topicconfig.Policy {
 	if stored := t.rows.Get(topic); stored != nil {
-		return stored.policy
+		return t.policyOf(stored)
 	}
 	return topicconfig.PolicyOf(nil)
 }

@@ -23,7 +23,8 @@ type Table struct {
 	parts.Shared
 	rows        table.Table[row]
 	policies    policies
-	offsetDrops *uint64 // See NoteOffsetDrop.
+	defaults    *topicconfig.Terms // Those of the row of wire.TopicDefaults.
+	offsetDrops *uint64            // See NoteOffsetDrop.
 }
 
 // New makes an empty table, which must be linked before it is used.
@@ -38,7 +39,7 @@ func (t *Table) Link(shared parts.Shared, offsetDrops *uint64) {
 type row struct {
 	wire.Topic
 	account    quota.AccountID    // Of the user who last created it.
-	policy     topicconfig.Policy // What its settings mean. It is not stored.
+	terms      *topicconfig.Terms // What its settings mean. It is not stored.
 	offsetDrop uint64             // The latest of Table.offsetDrops that was for this topic.
 }
 
@@ -51,7 +52,7 @@ func (r *row) Fields(c *wire.Codec) {
 
 func (r *row) fieldsV2(c *wire.Codec) {
 	if r.Topic.Fields(c); c.Decoding() {
-		r.policy = policyOf(&r.Topic)
+		r.terms = topicconfig.TermsOf(r.Settings)
 	}
 }
 
@@ -66,16 +67,19 @@ func (t *Table) set(command *wire.SetTopic) {
 	row, created := t.rows.Create(command.Name)
 	if !created {
 		t.Accounts.Refund(row.account, charge(command.Name, row.Topic))
-		t.policies.count(row.policy, -1)
+		t.policies.count(t.policyOf(row), -1)
 	}
 	if row.Partitions == 0 {
 		row.account = t.Accounts.Open(command.Owner)
 	}
-	row.Topic, row.policy = command.Topic, policyOf(&command.Topic)
-	if t.policies.count(row.policy, 1); !created && row.policy.PromisedMillis > 0 {
+	row.Topic, row.terms = command.Topic, topicconfig.TermsOf(command.Settings)
+	if t.policies.count(t.policyOf(row), 1); !created && t.policyOf(row).PromisedMillis > 0 {
 		t.policies.changes++
 	}
 	t.Accounts.Charge(row.account, charge(command.Name, row.Topic))
+	if command.Name == wire.TopicDefaults {
+		t.followDefaults()
+	}
 }
 
 // Has reports whether a topic has ever been created or configured.
@@ -123,8 +127,9 @@ func (t *Table) Decode(c *wire.Codec) {
 	case c.Since(5):
 		t.rows.Decode(c, func(r *row) {
 			t.Accounts.Require(c, r.account)
-			t.policies.count(r.policy, 1)
+			t.policies.count(t.policyOf(r), 1)
 		})
+		t.followDefaults()
 	case c.Since(3):
 		t.rows.Convert(c, (*row).Fields, func(name string, r *row) { t.Accounts.Explain(c, r.account, charge(name, r.Topic)) })
 	default:

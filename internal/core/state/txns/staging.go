@@ -8,6 +8,9 @@ import (
 	"tideline/internal/core/wire"
 )
 
+// A transaction that is not small leaves some of its user's share, so that it fails no small one, and no new producer, group or topic.
+const smallTxnBytes, keptForOthersBytes = 1 << 20, 2 << 20
+
 // Stage decides a batch of a transaction. A row outlives every transaction that it has open, so nothing has to be guessed
 // about retries, as it has for idempotent producers.
 func (p *Plan) Stage(request *wire.AppendRequest, hasRoom bool) parts.Decision {
@@ -82,6 +85,9 @@ func (p *Plan) judgeBatch(row *Row, stream *txnStream, request *wire.AppendReque
 		return new(wire.Refusal(wire.Invalid, "a transaction has at most %d batches: let them grow larger, or commit more often", wire.MaxTxnBatches))
 	case p.lacksRoomFor(row, request.Batches[0].Batch):
 		return p.refuseUnpublishable()
+	case row.bytes > smallTxnBytes && p.Budget.StateBytesLeft(request.Owner) < keptForOthersBytes+int64(len(request.Batches[0].Batch)):
+		return new(wire.Refusal(wire.OverQuota, "open transactions fill the share of quotas.total_state_mb that %s has, and this one holds %d bytes: "+
+			"commit more often, or ask the operator", quota.DescribeUser(request.Owner), row.bytes))
 	case p.log.IsNewStream(stream.Name) && !p.topics.IsGrantedPartition(stream.Name):
 		if refusal := p.Budget.Check(request.Owner, quota.StreamCharge(stream.Name)); refusal != nil {
 			return refusal
