@@ -157,6 +157,9 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	if p.Trims {
 		w.traffic.StartTrimmer()
 	}
+	if p.Trims && p.Tunes {
+		w.traffic.StartTuner(kafka.Topics()...)
+	}
 	if p.Transactions && p.KafkaClients > 0 {
 		w.transactions = w.kafka.StartTransactions()
 		if p.Trims {

@@ -43,7 +43,7 @@ func (c *cluster) expectOwnSettings(topic string, want map[string]string) {
 func TestATopicKeepsItsSettingsOrRefusesThem(t *testing.T) {
 	c := startCluster(t)
 	for _, setting := range []string{
-		"retention.ms=soon&revision=1-0", "retention.days=1", "message.timestamp.type=LogAppendTime", "min.insync.replicas=4", "max.message.bytes=9000000",
+		"retention.ms=soon&revision=1-0", "retention.days=1", "message.timestamp.type=BrokerTime", "min.insync.replicas=4", "max.message.bytes=9000000000",
 	} {
 		_, err := c.createWith("t", -1, setting)
 		requireError(t, err, kerr.InvalidConfig)

@@ -304,6 +304,7 @@ func (r *Replica) setTime(now Now) {
 }
 
 func (r *Replica) reportConditions(wall int64) {
+	r.router.writes.date = wall
 	r.node.Conditions = raft.Conditions{
 		Readers: r.feed.Readers(), Backlog: r.gauge.Backlog(),
 		Wall: wall, DiskFull: r.store.Full(),

@@ -41,6 +41,7 @@ type writes struct {
 	decidedAt  time.Duration // When a write was last decided.
 	ledUntil   time.Duration // When its last term of leading ended.
 
+	date      int64 // For the next frame, in milliseconds since 1970.
 	expireAt  time.Duration
 	reofferAt time.Duration // If not 0, when to make a piece again that was refused.
 	choresAt  time.Duration

@@ -55,7 +55,8 @@ func TestCheckRefusesByFormAlone(t *testing.T) {
 	}{
 		"the largest":        {one("s", most, most, most, most, most, most, most, most), OK},
 		"a byte more":        {one("s", most, most, most, most, most, most, most, most, 1), TooLarge},
-		"a large entry":      {one("s", most+1), TooLarge},
+		"a large entry":      {one("s", MaxAppendBytes), OK},
+		"a larger entry":     {one("s", MaxAppendBytes+1), TooLarge},
 		"no entries":         {Append{}, Invalid},
 		"no stream":          {one("", 1), Invalid},
 		"a long stream":      {one(strings.Repeat("s", MaxNameBytes+1), 1), Invalid},

@@ -110,14 +110,14 @@ type Catalog struct {
 	Cursors  []Cursor // One for each that was named, in order, whether it exists or not.
 	Txns     []TxnView
 	Users    Users
-	Defaults Settings // For topics. Only a door in the same process is told, so it is not encoded.
+	Defaults Settings // For topics.
 	Entries  Index    // Of the log, and no less than any of those cursors' positions.
 }
 
 // Size is about how much memory the catalog takes, and no less than its encoding.
 func (catalog *Catalog) Size() int {
 	const rescueBytes = 24
-	size := catalog.Users.Size() + rescueBytes*len(catalog.Rescues)
+	size := catalog.Users.Size() + catalog.Defaults.Size() + rescueBytes*len(catalog.Rescues)
 	for _, member := range catalog.Members {
 		size += viewBytes + len(member.Addr) + len(member.Peer) + len(member.Kafka) + len(member.HTTP)
 	}
@@ -144,7 +144,7 @@ type TopicView struct {
 	Name string
 	Topic
 	Ends []Offset
-	// Inherits says that Catalog.Defaults hold for it, as they do unless only its stream implies it. It is not encoded either.
+	// Inherits says that Catalog.Defaults hold for it, as they do unless only its stream implies it.
 	Inherits bool
 	Denied   bool // The user has no right to it, so it is shown as if it did not exist.
 }
@@ -244,6 +244,12 @@ func (catalog *Catalog) Fields(c *Codec) {
 	c.Bool(&catalog.Expires)
 	Uint(c, &catalog.TxnDoor)
 	List(c, (*[]Rescue)(&catalog.Rescues))
+	if c.More() {
+		List(c, (*[]Setting)(&catalog.Defaults))
+		for i := range catalog.Topics {
+			c.Bool(&catalog.Topics[i].Inherits)
+		}
+	}
 }
 
 func (v *TopicView) Fields(c *Codec) {

@@ -118,6 +118,11 @@ func (b *BatchBuilder) finishLike(original Batch) Batch {
 	return b.finishWith(compression.Gzip, compression.AppendGzip)
 }
 
+// CompressedWith is a copy of a batch that NewBatch has made.
+func (b Batch) CompressedWith(codec compression.Codec, compress func(out, data []byte) []byte) Batch {
+	return (&BatchBuilder{batch: b, count: b.Count(), firstTime: b.FirstTime(), maxTime: b.MaxTime()}).finishWith(codec, compress)
+}
+
 func (b *BatchBuilder) finishWith(codec compression.Codec, compress func(out, data []byte) []byte) Batch {
 	b.batch = compress(make([]byte, BatchHeaderBytes), b.batch[BatchHeaderBytes:])
 	binary.BigEndian.PutUint16(b.batch[batchAttributesAt:], uint16(codec))

@@ -27,6 +27,9 @@ const (
 	groupName  = "readers"
 )
 
+// Topics are those that these clients and their transactions write to.
+func Topics() []string { return []string{topic, txnTopic} }
+
 // Writes reports whether a stream belongs to these clients.
 func Writes(stream string) bool {
 	name, _, ok := wire.StreamPartition(stream)

@@ -120,6 +120,7 @@ func (l *Ledger) apply(frame *sealed) {
 				l.Clients.produce(part, command.Owner)
 				l.useStream(part, command.Owner, frame)
 				l.addBatch(wire.Delivery{Stream: part.Stream, Index: index, Batch: part.Batch})
+				checkDatesAndSizes(l, part, frame)
 				l.saveTrimmable(wire.Delivery{Stream: part.Stream, Index: index, Batch: part.Batch})
 				index += wire.Index(part.Batch.Count())
 			}

@@ -99,7 +99,7 @@ func (e *Errand) explains(command *wire.SetTopic) bool {
 		return false
 	}
 	asked, isTopic := e.request.(*wire.TopicRequest)
-	return isTopic && asked.Name == command.Name && (asked.Action == wire.DeleteTopic) == (command.Partitions == 0)
+	return isTopic && asked.Name == command.Name && (asked.Action == wire.DeleteTopic) == (command.Partitions == 0 && !asked.ChangesDefaults())
 }
 
 func shareSubject(a, b wire.Write) bool {

@@ -31,7 +31,8 @@ func IsTrimmable(stream string) bool {
 // removals derives what may be removed from what users asked, the settings and the true time. It ignores the log's milestones and tallies.
 type removals struct {
 	partitions map[string]*partition
-	settings   map[string]string
+	topics     topicSettings
+	settings   map[string]string // Those that hold for TrimmedTopic.
 	past       []pastSettings
 	// The furthest that each machine's date has been ahead of the truth, and behind it.
 	ahead, behind [place.Limit]time.Duration
@@ -127,6 +128,10 @@ func (l *Ledger) Skewed(where place.Place, by time.Duration) {
 	r.ahead[where], r.behind[where] = max(r.ahead[where], by), max(r.behind[where], -by)
 }
 
+func (r *removals) widestSkew() time.Duration {
+	return slices.Max(r.ahead[:]) + slices.Max(r.behind[:])
+}
+
 // misdating is how much too old a majority's wrong clocks can have made an entry seem. A minority's count for nothing,
 // and so do all while the steady clocks are right.
 func (l *Ledger) misdating() time.Duration {
@@ -197,21 +202,18 @@ func (e *savedEntry) resize(since wire.Position, bytes int) {
 }
 
 func (l *Ledger) setTopic(command *wire.SetTopic, frame *sealed) {
-	if strings.HasPrefix(command.Name, EmptyTopics) {
+	if l.removals.topics.set(command); strings.HasPrefix(command.Name, EmptyTopics) {
 		return
 	}
 	if command.Trimmed > 0 && (command.Name != TrimmedTopic || command.Partitions > 0) {
 		l.fail(failure.DeletedByRule, "the frame %v removes the records of topic %q", frame.LogID(), command.Name)
 	}
-	if command.Name != TrimmedTopic {
+	if command.Name != TrimmedTopic && command.Name != wire.TopicDefaults {
 		return
 	}
-	l.removals.settings = map[string]string{}
-	for _, setting := range command.Settings {
-		l.removals.settings[setting.Name] = setting.Value
-	}
+	l.removals.settings = l.removals.topics.of(TrimmedTopic)
 	l.removals.past = append(l.removals.past, pastSettings{frame.End(), l.removals.settings})
-	if command.Partitions > 0 {
+	if command.Partitions > 0 || command.Name != TrimmedTopic {
 		return
 	}
 	for stream, p := range l.removals.partitions { // Whatever the command says of them.

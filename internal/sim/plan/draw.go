@@ -20,7 +20,7 @@ func Draw(seed uint64) *Plan { return draw(seed, false) }
 
 func draw(seed uint64, trims bool) *Plan {
 	d := &drawing{Plan: &Plan{Settings: drawSettings(seed)}, random: chance.New(seed, "plan", 0)}
-	d.Trims = trims
+	d.Trims, d.Tunes = trims, trims && chance.New(seed, "tunes", 0).OneIn(2)
 	d.steadiness = chance.New(seed, "steadiness", 0)
 	d.drawSwarm()
 	archives := chance.New(seed, "archives", 0)

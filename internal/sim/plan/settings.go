@@ -47,6 +47,8 @@ type Settings struct {
 	TopicUser bool
 	// Trims adds a user who changes a topic's settings and retention, trims it and deletes it.
 	Trims bool
+	// Tunes, with that, adds one who changes the cluster's defaults and topics' rules for dates, and sends large records.
+	Tunes bool
 	// Workers adds clients that read from cursors and move them, as rivals and as a group.
 	Workers bool
 	// Admins gives the nodes a file of users, and adds clients that change the users.
@@ -192,7 +194,7 @@ func (s *Settings) list() []setting {
 		{"hoarder-streams", &mix.HoarderStreams}, {"hoarder-ids", &mix.HoarderIDs},
 		{"alike", &mix.Alike}, {"miser", &mix.Miser}, {"witnesses", &mix.Witnesses}, {"kafka-clients", &s.KafkaClients},
 		{"topic-user", &s.TopicUser}, {"workers", &s.Workers}, {"admins", &s.Admins}, {"transactions", &s.Transactions},
-		{"striped-reads", &mix.StripedReads}, {"trims", &s.Trims}, {"shipments", &mix.Shipments},
+		{"striped-reads", &mix.StripedReads}, {"trims", &s.Trims}, {"tunes", &s.Tunes}, {"shipments", &mix.Shipments},
 
 		{"producers", &mix.Load.Producers}, {"entries-a-second", &mix.Load.EntriesPerSecond},
 		{"entries-per-append", &mix.Load.EntriesPerAppend}, {"entry-bytes", &mix.Load.EntryBytes},

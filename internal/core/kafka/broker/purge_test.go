@@ -204,7 +204,7 @@ func TestOnlyRefusedNumbersAreSkipped(t *testing.T) {
 	p := newPurging(t, "")
 	door := p.dial()
 	p.expect(protocol.None, door, 0, "first")
-	p.expect(protocol.MessageTooLarge, door, 2, string(make([]byte, 2*wire.MaxEntryBytes)))
+	p.expect(protocol.MessageTooLarge, door, 2, string(make([]byte, wire.MaxAppendBytes+1)))
 	p.expect(protocol.NotEnoughReplicas, door, 3, "overtakes number 1")
 	p.expect(protocol.OutOfOrderSequenceNumber, door, 3, "overtakes number 1")
 }
