@@ -1899,3 +1899,10 @@ failed once for want of one. The outage now lasts that second, and then until th
 | --- | --- | --- |
 | `deletion-on-full-disks-and-an-election` | It has no memory marks again, and names seed 12. | Stricter. That seed now passes. Seed 85 of 200 does not, and has a marked test. |
 | The two other `deletion-on-full-disks` scenarios | A marked test runs both with the usual three writers. | Stricter. room-2 is not cured, so the light forms stay too, since they catch two planted bugs. |
+## Topics' new settings and large records
+
+| test | change |
+| --- | --- |
+| `TestCheckRefusesByFormAlone`, `TestOnlyRefusedNumbersAreSkipped` | The entry that is refused by its form alone has 8 MiB and a byte. The leader now judges one of over 1 MiB. |
+| `TestATopicKeepsItsSettingsOrRefusesThem`, `TestARefusalNamesTheSetting` | Three values that are now honoured were replaced with invalid ones of the same settings. |
+| `TestPolicies`, `TestDefaultsThatAreWrittenBackTakeNothingAway` | They name the fields. The described `max.message.bytes`, once set, also admits large records. |

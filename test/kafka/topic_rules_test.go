@@ -129,7 +129,7 @@ func TestATopicMayAllowRecordsAsLargeAsAnAppend(t *testing.T) {
 	if response.Body.Close(); response.StatusCode != http.StatusOK {
 		t.Fatalf("HTTP answered %s", response.Status)
 	}
-	command := exec.Command(localtest.Binary(t), "append", "large", "--raw", "--addr", c.Addrs()[0])
+	command := exec.Command(localtest.Binary(t), "append", "--stream", "large", "--raw", "--addr", c.Addrs()[0])
 	command.Stdin = bytes.NewReader(largest)
 	localtest.Get(command.Output())(t)
 	entries := c.entries("large")

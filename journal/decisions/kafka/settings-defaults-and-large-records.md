@@ -1,0 +1,50 @@
+# Settings, defaults and large records
+
+## The problem
+
+An independent trial ran Debezium against Tideline and Apache Kafka 4.4. `compression.type=lz4` killed its task, one row of 1.2 MB stopped it for good,
+and no topic could be given retention but by name. The rule had been "refuse whatever is not literally honoured". It refused settings that change no record.
+
+The rule now: a setting that changes an answer is honoured in the planner, and one that concerns only Kafka's files is kept and reported.
+
+## Where the defaults live
+
+| option | verdict |
+| --- | --- |
+| Copy the defaults into each topic at its creation | Rejected. Kafka's reach existing topics, and an operator who sets `log.retention.ms` to save a disk needs that. |
+| A new command and table | It needs its own overlay, tickets, precedents, and a case in each cache of names that `SetTopic` already clears. |
+| **The row of `_all`,** a name that no topic can have | Chosen. No stored field changes, late requests are fenced as for any topic, and Go, HTTP and the command line had the call already. |
+
+A row used to cache its finished policy. That cannot follow a default without rewriting up to 262,144 rows which a snapshot may share.
+It now caches its settings as numbers, and an append lays those over the defaults'. Only the counts of topics that screen, expire or compact are made again.
+
+Defaults pass over streams that were only appended to. Those are mostly event-sourced, there may be a hundred million, and a Kafka operator's week of retention must not delete them.
+A default `message.max.bytes` would have taken every small append off the planner's fast path. So a limit above the largest row, 32 KiB, no longer counts as screening rows.
+
+## LogAppendTime
+
+| option | verdict |
+| --- | --- |
+| Rewrite each record's time | It expands and compresses every batch on the leader's turn, and consumers would still be told `CreateTime`. |
+| Set the attribute at a fetch | Wrong for records from before the setting, and for every other door. |
+| **Set Kafka's attribute and the header's time when the append is decided** | Chosen. It costs a copy and a CRC. Go clients of 0.2.0 fail on such a batch with an error, and show no wrong date. |
+
+The first draft would have broken retries: a producer's row recognises its first batch by the batch's latest time, which the stamp replaces.
+Consumers ignore a stamped batch's first time, so that field keeps the producer's. The stamp goes on a copy, because the door sends the original again after an election, and a proxy's peers hold it.
+
+`message.timestamp.after.max.ms` reads only the header of a Kafka batch. `before.max.ms` needs the earliest time, for which neither a header nor a row has room, so the leader reads the records of topics that set it.
+
+## Large records
+
+To raise the limit to 8 MiB for all would have been the least code, but it drops a guard that users rely on, and that Kafka has.
+The door does not know a topic's settings as of the append's place in the log, and the leader should not expand batches. So `Check` sets a flag, and the leader compares the batch's length with the topic's limit.
+An append with that flag never travels as rows, and its node refuses it before format 9, since an older leader could not parse it.
+
+## A large transaction's bystanders
+
+One open transaction could take all of its user's share of the state, and a 50 KB one then failed. A transaction of over 1 MiB now stops 2 MiB short. Its batches are still in memory.
+
+## The simulator
+
+With `tunes`, a user changes the defaults and the rules for dates on the topics of the trimmer, Kafka's producers and the transactions, and sends dated and large records.
+The large ones are compressed, since the simulated disks are smaller than they are. A default retention is not drawn, because the ledger lets only one topic lose records. Real processes test both.
