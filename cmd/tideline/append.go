@@ -177,6 +177,9 @@ func (a *lineAppender) submitLines(ctx context.Context, values iter.Seq2[[]byte,
 			return fmt.Errorf("line %d: %w", number, err)
 		}
 		a.submit(ctx, number, value)
+		if len(value) > client.MaxEntryBytes { // Only the leader knows whether its topic takes it, and no line should pass one that is refused.
+			a.log.Flush(ctx)
+		}
 	}
 	return io.EOF
 }

@@ -62,10 +62,10 @@ func newDeleteTopicCommand() *cobra.Command {
 
 func newConfigureCommand() *cobra.Command {
 	return new(connection).changing(&cobra.Command{
-		Use:     "configure TOPIC NAME=VALUE...",
-		Short:   "Change a topic's settings, such as its retention",
-		Long:    "Change a topic's settings, all together or not at all. An empty value restores the default.
-The name _all stands for the defaults of all topics that were created or configured. 'tideline topics' shows them.",
+		Use:   "configure TOPIC NAME=VALUE...",
+		Short: "Change a topic's settings, such as its retention",
+		Long: "Change a topic's settings, all together or not at all. An empty value restores the default. 'tideline topics' shows them.\n" +
+			"The name _all stands for the defaults of all topics that were created or configured.",
 		Example: "  tideline configure positions retention.ms=604800000 retention.bytes=",
 		Args:    cobra.MinimumNArgs(2),
 	}, func(ctx context.Context, log *client.Client, arguments []string) (changed, error) {
