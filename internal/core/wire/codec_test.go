@@ -182,6 +182,11 @@ func TestAMessageWithAFlippedBitOrCutShortIsRefused(t *testing.T) {
 				data = data[:len(data)-len(binary.AppendUvarint(binary.AppendUvarint(nil, status.Hiccup), status.Backlog))]
 			}
 		}
+		if catalog, isCatalog := message.(*Catalog); isCatalog { // The release before sends no defaults.
+			bare := *catalog
+			bare.Defaults = nil
+			data = data[:len(Encode(nil, &bare))-1-len(catalog.Topics)]
+		}
 		if _, isPong := message.(*Pong); isPong {
 			data = data[:len(data)-1] // An older release does not send its last field.
 		}
