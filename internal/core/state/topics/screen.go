@@ -47,7 +47,7 @@ func (p *Plan) CheckBatches(request *wire.AppendRequest, batches []wire.StreamBa
 		}
 		isOver := request.HasLarge && int64(len(part.Batch)) > policy.MaxLargeBytes
 		if has(isOver, part.Batch, func(record wire.RawRecord) bool { return record.Size() > wire.MaxEntryBytes }) {
-			return new(wire.Refusal(wire.TooLarge, "an entry for %q has over %d bytes, in a batch of %d as it is sent: "+
+			return new(wire.Refusal(wire.TooLarge, "too large: an entry for %q has over %d bytes, in a batch of %d as it is sent: "+
 				"for more than %d, give its topic a max.message.bytes", name, wire.MaxEntryBytes, len(part.Batch), policy.MaxLargeBytes))
 		}
 		if policy.LimitsDates() && p.isMisdated(policy, part.Batch, request.ToTopic) {
