@@ -154,12 +154,7 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 		Delivered: func(stream string, key []byte) { w.transactions.CheckDelivered(stream, key) },
 	}, p.Traffic)
 	w.kafka = kafka.Start(w.traffic, p.KafkaClients)
-	if p.Trims {
-		w.traffic.StartTrimmer()
-	}
-	if p.Trims && p.Tunes {
-		w.traffic.StartTuner(kafka.Topics()...)
-	}
+	startTopicUsers(w.traffic, p)
 	if p.Transactions && p.KafkaClients > 0 {
 		w.transactions = w.kafka.StartTransactions()
 		if p.Trims {
@@ -301,4 +296,13 @@ func (w *world) those(set place.Set, test func(*node) bool) (passed place.Set) {
 		}
 	})
 	return passed
+}
+
+func startTopicUsers(world *traffic.Traffic, p *plan.Plan) {
+	if p.Trims {
+		world.StartTrimmer()
+	}
+	if p.Trims && p.Tunes {
+		world.StartTuner(kafka.Topics()...)
+	}
 }
