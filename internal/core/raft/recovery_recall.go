@@ -9,7 +9,7 @@ import (
 
 // A peer that has been out of touch cannot tell this replica that it was reverted meanwhile (see recovery_reverted.go). But the archive's copy
 // of the anchor can. So when such a peer comes back, a Proven replica reads that copy, and until then holds back whatever could make
-// a majority of the two: requests for votes, votes, and answers to heartbeats.
+// a majority of the two: requests for votes, votes, and answers to heartbeats. If that peer leads, it also gets no answers or acknowledgements.
 //
 // Promise 5 cannot wait for the archive, so it gets only as long as a restarted replica gives its peers to accuse it.
 
@@ -55,7 +55,10 @@ func (r *Recall) startFor(returned *peer) bool {
 	return !returned.isRecalled
 }
 
-// holds reports whether it has kept an envelope for later. It holds none behind a reading that has outlasted its time.
+// awaits reports whether this replica must not yet make a majority with a peer. Nothing waits for a reading that has outlasted its time.
+func (r *Recall) awaits(p *peer) bool { return r.startFor(p) && r.now < r.holdUntil }
+
+// holds reports whether it has kept an envelope for later.
 func (r *Recall) holds(from *peer, envelope *wire.Envelope) bool {
 	var makesMajority bool
 	switch body := envelope.Body.(type) {
@@ -64,7 +67,7 @@ func (r *Recall) holds(from *peer, envelope *wire.Envelope) bool {
 	case *wire.VoteResponse, *wire.HeartbeatReply:
 		makesMajority = true
 	}
-	if !makesMajority || !r.startFor(from) || r.now >= r.holdUntil {
+	if !makesMajority || !r.awaits(from) {
 		return false
 	}
 	if len(r.waiting) < 4*maxPeers {

@@ -28,4 +28,4 @@ and on real processes `TestARunningReplicaStopsAtAnArchivedAnchorThatItHasForgot
 **Cost.** One small read before each copy of the anchor, and one for each peer's return. An election that needs such a peer waits for that read, or 300 ms if the archive hangs.
 
 **What is left.** There is no archive, it takes over 300 ms, or the copy had not yet passed the snapshot, which takes about a second. The proof then applies.
-`TestAMachineRevertedWithItsMemoryAndNoWitnessCanLoseAFrame` shows that. Nor is a reverted follower's acknowledgement held back, so it could help a deposed leader that has been paused since before the snapshot.
+`TestAMachineRevertedWithItsMemoryAndNoWitnessCanLoseAFrame` shows that. A follower's answers to such a peer [now wait too](revert-1-stale-reads.md).
