@@ -86,6 +86,7 @@ func (in *injector) retireTwin(first *node, keepsTwin bool) {
 	twin.fate = retired
 	if keepsTwin {
 		in.cutPower(first)
+		in.ledger.Copies.Exchanging(first.Place)
 		first.Disk.RollBack(twin.Disk.Image())
 		first.SetAnchor(twin.SyncedAnchor())
 		first.fate, first.past, first.damage = "", twin.past, twin.damage
@@ -139,6 +140,7 @@ func (in *injector) revert(n *node, a action) bool {
 		return false
 	}
 	isSignalled := a.N&plan.Signalled != 0
+	in.ledger.Copies.Exchanging(n.Place)
 	n.RevertTo(image.Machine, a.N%2 == 1, isSignalled)
 	n.Machine, n.wanted, n.fate, n.damage = image.Machine, true, "", image.damage
 	in.ledger.Copies.Watch(n.Place, n.Disk)

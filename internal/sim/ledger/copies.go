@@ -30,6 +30,8 @@ type Copies struct {
 	present place.Set
 	names   []string // Of segments.
 	pool    blob.Pool
+
+	formerRows []syncedFile
 }
 
 // Watch adds a machine's disk.

@@ -101,12 +101,33 @@ func (l *Ledger) expireStreams(command *wire.ExpireStreams, frame *sealed) {
 	}
 }
 
-// checkAdopted counts a disk that has ever been harmed as having the file.
+// syncedFile is the content of a file of rows on a disk that has since been exchanged for another.
+type syncedFile struct {
+	where   place.Place
+	content []byte
+}
+
+// Exchanging is told before a machine gets another disk. What it has reported of the present one stays true of the past.
+func (cs *Copies) Exchanging(where place.Place) {
+	d := cs.disks[where]
+	for _, name := range d.Names() {
+		if strings.HasPrefix(name, rowfile.Prefix) {
+			cs.formerRows = append(cs.formerRows, syncedFile{where, slices.Clone(d.Durable(name, 0, int(d.Size(name))))})
+		}
+	}
+}
+
+// checkAdopted counts a disk that has ever been harmed as having the file, and one that was exchanged if it had it then.
 func (l *Ledger) checkAdopted(file *wire.RowFile, frame *sealed) {
 	holders := l.everHarmed
 	for where := range l.Copies.present.All() {
 		if rowfile.IsSound(file, l.Copies.disks[where].Durable(rowfile.Name(file.RowFileID), 0, int(file.Bytes))) {
 			holders |= place.SetOf(where) | l.TwinOf[where]
+		}
+	}
+	for _, former := range l.Copies.formerRows {
+		if len(former.content) >= int(file.Bytes) && rowfile.IsSound(file, former.content[:file.Bytes]) {
+			holders |= place.SetOf(former.where)
 		}
 	}
 	if !frame.sides.HaveMajorityIn(holders) && frame.whole().Membership() == nil {
