@@ -96,8 +96,9 @@ func (re *rehearsals) damage(n *node, manifestJustSynced bool) {
 	if victim.name != "manifest" && !n.forgetful {
 		anchor = store.Anchor{ID: anchor.ID} // It may be old as well, so the directory alone must show damage to the log.
 	}
+	lacksRecords := victim.name != "manifest" && powerLoss%2 == 0 && destroyFloorRecords(copied)
 	found, err := re.recoverBeside(anchor, copied, n)
-	if err == nil && found.Manifest.Hard.Standing != wire.Lost {
+	if err == nil && found.Manifest.Hard.Standing != wire.Lost && !(lacksRecords && found.Manifest.MayBeOld) {
 		err = n.keptBy(&found.Manifest, n.acked)
 	}
 	if err == nil && manifestJustSynced && victim.name == "manifest" {
@@ -106,6 +107,14 @@ func (re *rehearsals) damage(n *node, manifestJustSynced bool) {
 	if err != nil {
 		failure.Raise(failure.LossNoticed, "replica %v, after a power loss and damage at %v: %v", n.Place, victim, err)
 	}
+}
+
+// destroyFloorRecords zeroes all that lies behind the manifest's four blocks. A disk that then loses a frame need not know, but it
+// must not count for a resume.
+func destroyFloorRecords(d *disk.Disk) bool {
+	const first = 4 * wire.BlockBytes
+	size := d.Size("manifest")
+	return size > first && d.WriteSynced("manifest", first, make([]byte, size-first)) == nil
 }
 
 // damageCheckpoint is damage for the file that holds the state.
@@ -176,6 +185,9 @@ func (re *rehearsals) rehearse(n *node) *store.Manifest {
 
 func (re *rehearsals) rehearseOn(copied *disk.Disk, n *node) *store.Manifest {
 	found, err := re.recoverFrom(copied, n)
+	if err == nil && found.FloorInDoubt && !re.ledger.Impaired.Has(n.Place) {
+		err = errors.New("a power cut alone would leave its floor in doubt")
+	}
 	if err == nil {
 		err = cmp.Or(re.judgeRecovery(n, &found.Manifest, copied), n.keptBy(&found.Manifest, n.wrote), re.judgeCheckpoint(n, found))
 	}

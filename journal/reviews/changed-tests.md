@@ -1907,3 +1907,15 @@ failed once for want of one. The outage now lasts that second, and then until th
 | `TestATopicKeepsItsSettingsOrRefusesThem`, `TestARefusalNamesTheSetting` | Three values that are now honoured were replaced with invalid ones of the same settings. |
 | `TestPolicies`, `TestDefaultsThatAreWrittenBackTakeNothingAway` | They name the fields. The described `max.message.bytes`, once set, also admits large records. |
 | `TestAMessageWithAFlippedBitOrCutShortIsRefused` | A catalog may end before its defaults, as one of 0.2.0 does. |
+## Floor records, and rows on a disk that was exchanged
+
+Not yet checked by anyone else.
+
+| what | change | verdict |
+| --- | --- | --- |
+| The tests of N70 and N71 | They lost their marks, and kept their triggers and verdicts. What is left of N71 has a new, marked test. | Stricter. |
+| Two tests of floor records | They wipe a block, where they flipped one bit of it. | As strict. One bit no longer spoils a block's copies, so they would have shown nothing. |
+| The store's rig | It gives recovery the anchor's frame, as a replica does. | As strict. |
+| The rounds `unsealed`, `unsealed-resume` and `unanchored-resume` | They stage records that never landed with an older record, and not with zeros. | As strict. Zeros are now noticed, so the damage would not have stayed hidden. |
+| The simulator's rehearsals | Half of those that damage the log also wipe the floor records. No power cut may put an intact disk in doubt. | Stricter. |
+| The check that a file of rows is on a majority | A disk that a revert or a twin replaced counts for the files that it had synced, byte for byte. | **Looser,** as it [asked the impossible](../bugs/testing/revert-2-rows-on-a-replaced-disk.md). Any other fault on a disk already counted it for every file. |

@@ -3,7 +3,9 @@ package main
 // The table of restarts in docs/guarantees.md, row by row, with default settings and no operator unless a step names one.
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"io"
 	"os"
 	"regexp"
@@ -319,13 +321,20 @@ func damageUnsealed(c *cluster, resumes bool) {
 	c.long()
 }
 
-// flipUnnoticed also blanks the floor records, which lie behind the manifest's four blocks, as if the power had failed before they landed.
+// flipUnnoticed also puts the oldest floor record in every slot, as if the power had failed before the others landed.
 func flipUnnoticed(c *cluster, n *node, value []byte) {
 	flip(c, n, value)
-	manifest, err := os.OpenFile(n.data()+"/manifest", os.O_WRONLY|os.O_SYNC, 0)
+	manifest, err := os.OpenFile(n.data()+"/manifest", os.O_RDWR|os.O_SYNC, 0)
 	must(err)
 	defer manifest.Close()
-	_, err = manifest.WriteAt(make([]byte, 18*4096), 4*4096)
+	const blockBytes, firstBlock, blocks = 4096, 4, 18
+	slots := make([]byte, blocks*blockBytes)
+	_, err = manifest.ReadAt(slots, firstBlock*blockBytes)
+	must(err)
+	oldest := slices.MinFunc(slices.Collect(slices.Chunk(slots, blockBytes)), func(a, b []byte) int {
+		return cmp.Compare(binary.LittleEndian.Uint64(a[16:]), binary.LittleEndian.Uint64(b[16:]))
+	})
+	_, err = manifest.WriteAt(slices.Repeat(oldest, blocks), firstBlock*blockBytes)
 	must(err)
 }
 

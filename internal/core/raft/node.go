@@ -39,7 +39,7 @@ type Config struct {
 	AnchorIsArchived bool
 	// Legacy comes from the memory mark. See recovery_heir.go.
 	Legacy Legacy
-	// MayBeOld says that the disk could not have noticed a backup being copied over it.
+	// MayBeOld says that the disk could not have noticed a backup being copied over it, or damage to its last write.
 	MayBeOld bool
 	// AcknowledgedUnsealed says that an earlier run had strict recovery, so the disk could have lost its last frames unnoticed.
 	AcknowledgedUnsealed bool

@@ -147,7 +147,11 @@ func (r *parts) recover(disk store.Disk, accuse func(*store.Manifest), salt uint
 		}
 		return digest
 	}
-	recovered, err := store.RecoverAgainst(accuse, digestOf, disk, store.Owner{Cluster: r.config.Cluster, Node: r.config.Node}, salt, &r.board)
+	var witnessed wire.LogID
+	if r.config.Anchor != nil {
+		witnessed = r.config.MemoryMark.raise(*r.config.Anchor).Furthest()
+	}
+	recovered, err := store.RecoverAgainst(witnessed, accuse, digestOf, disk, store.Owner{Cluster: r.config.Cluster, Node: r.config.Node}, salt, &r.board)
 	if err == nil && undecoded != nil {
 		return nil, fmt.Errorf("reading the checkpoint: %w", undecoded)
 	}

@@ -107,7 +107,7 @@ func checkAnchorApart(settings config.Config) error {
 }
 
 // Vouch gives a stopped replica's directory an anchor in place of one that is missing, and returns the anchor's path.
-// It also lifts the doubt on a disk that was too full to rename a file.
+// It also lifts the doubt on a disk that was too full to rename a file, or has lost a floor record.
 func Vouch(settings config.Config) (string, error) {
 	if _, err := os.Stat(settings.DataDir); err != nil {
 		return "", err

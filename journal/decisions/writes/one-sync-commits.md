@@ -56,7 +56,7 @@ since a bad disk heals only by being admitted, with a later frame.
 
 ## What narrows
 
-Promise 1 says "a majority of disks intact", and N70 below is a rare case of two bad devices in which a `resume` breaks it. Otherwise the six promises and the table of restarts hold. Two lesser statements of the manual were reworded, P67 and P85 of [the black-box check](../../../test/promises/promises.md), and P57 and P64 now have the exceptions below.
+The six promises and the table of restarts hold. Two lesser statements of the manual were reworded, P67 and P85 of [the black-box check](../../../test/promises/promises.md), and P57 and P64 now have the exceptions below.
 
 - **A backup of the data and the anchor, copied over both after a reboot.** The rename gave that away if the backup lacked any acknowledged frame. Now it does if any seal followed the backup. Seals begin at once on a quiet
   log, and 50 ms apart on a busy one, and a replica stops acknowledging if one takes a second. This cannot be closed while an acknowledgement waits for no change of a name: the files are then those of a power cut at the time
@@ -64,10 +64,7 @@ Promise 1 says "a majority of disks intact", and N70 below is a rare case of two
   The anchor alone gives away a data disk that is copied or rolled back over any anchored frame.
 - **More than f disks that lose a last write,** within one sync of a power cut, cannot know. If every voter returns, one intact copy still wins. If only they return, the cluster waits, and a `resume` loses the entry,
   as `strict_recovery = false` does by itself. It used to stop as a lost majority. Nor would `inspect` or a forced restart see damage to such a write.
-- **N71. An anchor that lands just before a power cut, without its floor record.** If that frame is then damaged, the disk looks rolled back, and abstains. So does one whose memory mark alone has the frame. With a majority of such disks the
-  cluster stops as a lost majority, where damage beneath the floor lets one intact log win. Nothing is lost.
-- **N70. Three damaged blocks and an old anchor on one machine,** namely the last frame and both copies of its floor record, pass for a tear. A true `resume` without the other holders then loses the entry, which 122d1224 kept.
-  To accuse a disk for a slot with no whole copy would accuse intact ones too, since a power cut leaves the same. The manifest's two copies had the generation file behind them, and these have nothing.
+- **N70 and N71.** Damage to a floor record could lose an entry in a `resume`, or stop the cluster. [The first is closed, and the second nearly](../../bugs/recovery/N70-a-floor-record-that-is-gone.md).
 
 ## What it gains
 
@@ -115,7 +112,7 @@ The health checks still take a disk's time to be a flush and a seal, since votes
 | An independent test on real processes | It broke the first version (below). Its eight cases pass now, and [37 rounds under load](../../reviews/one-sync-commits-under-test.md) lost nothing. It left N70 and N71. |
 | Fresh seeds | 19,200 on the first version, 11,900 with single floor records, and 8,500 on the code as it is. Most were with mistakes or the default mix. |
 
-The share of runs with an excused loss did not move: 36 of 1,500 with mistakes, against 35 for the same seeds before. These seeds failed, and none by this rule. Their numbers mean nothing once the plans change. The stale reads are the known issue revert-1, and the files of rows revert-2.
+The share of runs with an excused loss did not move: 36 of 1,500 with mistakes, against 35 for the same seeds before. These seeds failed, and none by this rule. Their numbers mean nothing once the plans change. The stale reads are [revert-1](../../bugs/recovery/revert-1-stale-reads.md), and the files of rows [revert-2](../../bugs/testing/revert-2-rows-on-a-replaced-disk.md).
 
 | seed | what happened |
 | --- | --- |
@@ -123,7 +120,7 @@ The share of runs with an excused loss did not move: 36 of 1,500 with mistakes, 
 | 3, with mistakes | A leader refused an append, was reverted with no sign, and saved it. That is a known issue. |
 | 8641349, with mistakes | A leader that was reverted with no sign gave a stale read, confirmed by an heir that had never had the later frames. The excuse for that case knows only proven followers, and was left so. |
 | 8667076, with mistakes | A follower that was reverted with no sign forgot its vote, and confirmed a deposed leader's stale read. The excuse knows only reverted leaders, and was left so. |
-| 8649214 and 8667278, with mistakes | A file of rows was adopted on too few disks, just after a voter's twin had been retired, or a voter reverted. Not traced further. |
+| 8649214 and 8667278, with mistakes | A file of rows was adopted on too few disks, just after a voter's twin had been retired, or a voter reverted. That was a false alarm. |
 | 8660354, with mistakes | The cluster waited since a lost disk alone had the last frames. With uneven settings the simulated operator did not resume. |
 | 8531027 | An upgrade was finalized though member 2 had never run the new release, beside a sole voter. That was [a false alarm](../../reviews/rolling-upgrades-under-test.md#what-was-found). |
 

@@ -20,7 +20,7 @@ type anchoring struct {
 	asked    progress // The furthest that any has been begun for.
 	inFlight int
 
-	hasSlots  bool // A seal has allocated the floor records' slots.
+	hasSlots  bool // A seal has cleared the floor records' slots.
 	isWriting [floorSlots]bool
 	// kept is the slot with the furthest record that has landed, which a power cut must not tear. last is the latest to be taken.
 	kept, last int
@@ -37,7 +37,7 @@ func (a *anchoring) takeSlot() int {
 
 // anchorSuffices reports whether those writes would show the loss of what is written. Otherwise those frames wait for a seal.
 func (s *Store) anchorSuffices() bool {
-	if !s.anchoring.hasSlots || s.newAnchorID != 0 || !s.StateSaved() || s.sealing.isLate {
+	if !s.anchoring.hasSlots || !s.saved.usesFloorSlots() || s.newAnchorID != 0 || !s.StateSaved() || s.sealing.isLate {
 		return false
 	}
 	return s.saved.mayAnchor(s.written.mark) && s.written.mark.Compare(s.saved.furthestHeld()) > 0

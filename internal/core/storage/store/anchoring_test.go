@@ -62,7 +62,7 @@ func TestTheDirectoryAloneShowsDamageToAFrameThatIsDurableAndNotSealed(t *testin
 			t.Fatalf("the intact directory is %+v: %v", survey, err)
 		}
 		if r.damageLastFrame(); hasOneCopy {
-			r.damageFloorRecords(2 * wire.BlockBytes)
+			r.destroyFloorRecords(2*wire.BlockBytes, 0)
 		}
 		*r.anchor = old
 		if hard := r.open().Manifest.Hard; hard.Standing != wire.Lost || hard.Held != lastOf(r.log) {
@@ -92,8 +92,9 @@ func TestNoFloorRecordIsWrittenOverTheFurthestThatHasLanded(t *testing.T) {
 		for _, job := range inFlight {
 			job.Run(store.Devices{Disk: torn})
 		}
+		torn.After = nil
 		for _, offset := range offsets {
-			torn.FlipBit("manifest", offset, 0)
+			r.must(torn.WriteSynced("manifest", offset, make([]byte, wire.BlockBytes)))
 		}
 		if survey, err := store.TakeSurvey(torn); err != nil || survey.Manifest.Floor.End < durable {
 			t.Fatalf("the log is durable to %v, and a power cut leaves the floor at %v: %v", durable, survey.Manifest.Floor, err)
@@ -184,23 +185,116 @@ func (r *rig) damageFloorRecords(step int64) {
 }
 
 func TestADamagedFrameIsNoticedThoughItsFloorRecordIsGoneAndItsAnchorOld(t *testing.T) {
-	bug := knownbug.Expect(t, "N70")
 	r := newAnchoredRig(t)
 	old := *r.anchor
 	r.run(r.write()...)
 	r.damageLastFrame()
 	r.damageFloorRecords(wire.BlockBytes)
 	if *r.anchor = old; r.open().Standing() != wire.Lost {
-		bug.Errorf("the disk has lost a durable frame, and does not know")
+		t.Errorf("the disk has lost a durable frame, and does not know")
 	}
 }
 
 func TestADamagedDiskKnowsWhatItHeldThoughItsFloorRecordIsGone(t *testing.T) {
-	bug := knownbug.Expect(t, "N71")
 	r := newAnchoredRig(t)
 	r.run(r.write()...)
 	r.damageLastFrame()
 	r.damageFloorRecords(wire.BlockBytes)
+	if hard := r.open().Manifest.Hard; hard.Standing != wire.Lost {
+		t.Fatalf("the disk is %v", hard.Standing)
+	} else if hard.Held != lastOf(r.log) {
+		t.Errorf("the disk counts as rolled back, and abstains")
+	}
+}
+
+func (r *rig) destroyFloorRecords(step int64, with byte) {
+	for offset := int64(4 * wire.BlockBytes); offset < r.disk.Size("manifest"); offset += step {
+		r.must(r.disk.WriteSynced("manifest", offset, slices.Repeat([]byte{with}, wire.BlockBytes)))
+	}
+}
+
+// Nothing is left of the write, so the disk cannot know. But it must not count for a resume.
+func TestADiskIsInDoubtUntilItIsAdmittedOnceAFloorRecordIsDestroyed(t *testing.T) {
+	for _, with := range []byte{0, 0xA5} {
+		r := newAnchoredRig(t)
+		old := *r.anchor
+		r.run(r.write()...)
+		r.damageLastFrame()
+		r.destroyFloorRecords(wire.BlockBytes, with)
+		*r.anchor = old
+		for start := range 2 {
+			if !r.open().Manifest.MayBeOld {
+				t.Errorf("with its floor records overwritten by %#x, the disk is in no doubt at start %d", with, start)
+			}
+		}
+		r.enterTerm()
+		if r.drain(); r.open().Manifest.MayBeOld {
+			t.Error("the doubt outlasts an admission")
+		}
+	}
+}
+
+func TestNoPowerCutPutsAnIntactDiskInDoubt(t *testing.T) {
+	r := newAnchoredRig(t)
+	r.disk.After = func(disk.Operation) {
+		for seed := range uint64(64) {
+			if survey, err := store.TakeSurvey(r.disk.AfterPowerLoss(seed)); err != nil || survey.FloorInDoubt {
+				t.Fatalf("a power cut leaves %+v: %v", survey, err)
+			}
+		}
+	}
+	for range 2 {
+		r.open()
+		r.enterTerm()
+		r.drain()
+		for range 3 {
+			r.run(r.write()...)
+		}
+	}
+}
+
+// The anchor's write has landed, and the floor record's has not.
+func TestADamagedDiskKnowsWhatItHeldFromItsAnchorAlone(t *testing.T) {
+	flip := func(r *rig, frame int, within int64) {
+		at := r.log[frame].Start()
+		r.disk.FlipBit(store.SegmentName(at.Segment()), at.Within()+within, 0)
+	}
+	const header, payload = wire.StampBytes, wire.StampBytes + wire.FrameHeaderBytes
+	for name, harm := range map[string]func(*rig){
+		"its stamp":              func(r *rig) { flip(r, 1, 0) },
+		"its header":             func(r *rig) { flip(r, 1, header) },
+		"its payload":            func(r *rig) { flip(r, 1, payload) },
+		"it and the one before":  func(r *rig) { flip(r, 0, payload); flip(r, 1, payload) },
+		"it and the floor slots": func(r *rig) { flip(r, 1, 0); flip(r, 1, header); r.destroyFloorRecords(wire.BlockBytes, 0) },
+	} {
+		r := newAnchoredRig(t)
+		r.write()
+		*r.anchor = r.anchor.Holding(lastOf(r.log))
+		harm(r)
+		if hard := r.open().Manifest.Hard; hard.Standing != wire.Lost || hard.Held != lastOf(r.log) {
+			t.Errorf("with damage to %s, the disk is %v and has held %v", name, hard.Standing, hard.Held)
+		}
+	}
+}
+
+func TestADiskWithNoTraceOfItsAnchorsFrameIsRolledBack(t *testing.T) {
+	r := newAnchoredRig(t)
+	old := r.disk.AfterCrash(1)
+	r.run(r.write()...)
+	r.disk = old
+	if hard := r.open().Manifest.Hard; hard.Standing != wire.Lost || hard.Held != (wire.LogID{}) {
+		t.Errorf("the disk is %v and has held %v", hard.Standing, hard.Held)
+	}
+}
+
+// What is left is what a rollback leaves of a segment's file that has been used before.
+func TestADamagedDiskKnowsWhatItHeldThoughNoTraceOfTheWriteIsLeft(t *testing.T) {
+	bug := knownbug.Expect(t, "N71")
+	r := newAnchoredRig(t)
+	r.write()
+	*r.anchor = r.anchor.Holding(lastOf(r.log))
+	at := r.log[1].Start()
+	r.must(r.disk.WriteSynced(store.SegmentName(at.Segment()), at.Within(), make([]byte, wire.BlockBytes)))
 	if hard := r.open().Manifest.Hard; hard.Standing != wire.Lost {
 		t.Fatalf("the disk is %v", hard.Standing)
 	} else if hard.Held != lastOf(r.log) {

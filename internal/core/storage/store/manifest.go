@@ -47,7 +47,7 @@ type Manifest struct {
 	GenerationFile uint64
 	// Unnamed says that there was no room for that file, or for its new name. So a backup of this manifest would go unnoticed.
 	Unnamed bool
-	// MayBeOld says that the replica has started from such a manifest, and has not been admitted since.
+	// MayBeOld says that the replica has started from such a manifest, or with a floor record gone, and has not been admitted since.
 	MayBeOld bool
 	// AcknowledgedUnsealed says that frames beyond Floor may have been acknowledged, so that their loss could pass for a torn write.
 	// Only 59dc9c7f set it, and it stays until the disk is next admitted.

@@ -27,6 +27,8 @@ type Recovered struct {
 	// still points to Former.
 	Unreadable error
 	Former     Checkpoint
+	// FloorInDoubt is the survey's.
+	FloorInDoubt bool
 
 	newAnchorID uint64 // Not 0 if the anchor that the manifest names is missing, or another accuses the disk.
 	named       naming
@@ -37,6 +39,7 @@ type Recovered struct {
 //
 //	the directory                       standing           the log
 //	whole, or with a torn tail          Unproven           as far as its frames are whole
+//	a floor record is gone              Unproven, MayBeOld the same
 //	synced frames are damaged           Lost               up to the damage
 //	a block that it needs is unreadable Lost, unsaved      up to that block
 //	a copy, made file by file           Lost               kept, but all of it is verified again
@@ -45,12 +48,14 @@ type Recovered struct {
 //	empty, or no readable manifest      Lost               empty
 //	another replica's or cluster's      refused
 func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recovered, error) {
-	return RecoverAgainst(func(*Manifest) {}, unknownDigest, disk, owner, salt, board)
+	return RecoverAgainst(wire.LogID{}, func(*Manifest) {}, unknownDigest, disk, owner, salt, board)
 }
 
 // RecoverAgainst is Recover for a caller with evidence that a power cut would erase. It may make the restarted manifest Lost,
-// before that is saved.
-func RecoverAgainst(accuse func(*Manifest), digestOf DigestOf, disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recovered, error) {
+// before that is saved. The caller knows that the disk has held the witnessed frame, unless that is zero.
+func RecoverAgainst(
+	witnessed wire.LogID, accuse func(*Manifest), digestOf DigestOf, disk Disk, owner Owner, salt uint64, board *notice.Board,
+) (*Recovered, error) {
 	survey, err := takeSurvey(disk, Checkpoint.Read, digestOf)
 	if err != nil {
 		return nil, err
@@ -58,7 +63,7 @@ func RecoverAgainst(accuse func(*Manifest), digestOf DigestOf, disk Disk, owner 
 	if survey == nil {
 		board.Warn(notice.DiskEmpty, "the data directory holds no log; this replica will not vote or answer readers until "+
 			"the others have rebuilt it (a new cluster needs `tideline found` first)")
-		m := Manifest{Format: wire.OldestFormat, Generation: 1, Cluster: owner.Cluster, Node: owner.Node, Salt: salt, Key: Key(salt)}
+		m := Manifest{Format: wire.OldestFormat, Generation: 1, Cut: 1, Cluster: owner.Cluster, Node: owner.Node, Salt: salt, Key: Key(salt)}
 		if err := checkStrayFrames(disk, owner); err != nil {
 			return nil, err
 		}
@@ -75,6 +80,7 @@ func RecoverAgainst(accuse func(*Manifest), digestOf DigestOf, disk Disk, owner 
 		return nil, fmt.Errorf("the data directory belongs to replica %d of cluster %v, but the config is for replica %d of "+
 			"cluster %v. %s", m.Node, m.Cluster, owner.Node, owner.Cluster, adviceFor(owner, m.Cluster))
 	}
+	survey.takeWitness(witnessed)
 	m.Generation++
 	m.Format = max(m.Format, wire.OldestFormat)
 	m.MayBeOld = m.MayBeOld || m.Unnamed
@@ -108,15 +114,17 @@ func RecoverAgainst(accuse func(*Manifest), digestOf DigestOf, disk Disk, owner 
 		if survey.Torn {
 			board.Info(notice.TornTailCut, "cut off an unsynced tail after %v", survey.Last)
 		}
-		if m.MayBeOld {
-			board.Warn(notice.DiskUnnamed, "this disk was too full to rename a file, so it cannot be told from a backup of "+
-				"that time; it counts only once a leader admits it, or every voter is heard. See 'A full disk' in the runbook")
+		if m.MayBeOld = m.MayBeOld || survey.FloorInDoubt; m.MayBeOld {
+			board.Warn(notice.DiskUnnamed, "this disk was too full to rename a file, or a floor record on it is destroyed, so it cannot be "+
+				"told from an older one; it counts only once a leader admits it, or every voter is heard. See 'A full disk' in the runbook")
 		}
 		save = m.write
 	}
 	accuse(&m)
 	named, err := m.saveWithGenerationFile(disk, survey.generationFiles, save)
-	return &Recovered{Manifest: m, State: survey.State, Frames: survey.Frames, Segments: survey.segments, named: named}, err
+	return &Recovered{
+		Manifest: m, State: survey.State, Frames: survey.Frames, Segments: survey.segments, FloorInDoubt: survey.FloorInDoubt, named: named,
+	}, err
 }
 
 // adviceFor is what to do about a directory that is not the owner's. After a disaster it may have the only copy of the log.

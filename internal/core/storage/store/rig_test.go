@@ -56,7 +56,12 @@ func (r *rig) must(err error) {
 }
 
 func (r *rig) open() *store.Recovered {
-	recovered, err := store.Recover(r.disk, owner, 99, &r.board)
+	var witnessed wire.LogID
+	if r.anchor != nil {
+		witnessed = r.anchor.Furthest()
+	}
+	noDigest := func([]byte) wire.Digest128 { return wire.Digest128{} }
+	recovered, err := store.RecoverAgainst(witnessed, func(*store.Manifest) {}, noDigest, r.disk, owner, 99, &r.board)
 	r.must(err)
 	r.jobs.Take()
 	limits := store.Limits{SegmentBytes: segmentBytes, UnsyncedBytes: 1 << 20, MissingRanges: store.MaxRanges}

@@ -23,6 +23,8 @@ type Survey struct {
 	Damage error
 	// Copied says that the directory is a file-level copy, or that one was written over its files.
 	Copied bool
+	// FloorInDoubt says that a floor record is gone. So a write that passes for torn may have been acknowledged, and then damaged.
+	FloorInDoubt bool
 
 	segments        []wire.Segment // Those that have a file.
 	generationFiles generationFiles
@@ -30,6 +32,8 @@ type Survey struct {
 	baseDigest      wire.Digest128 // What the first frame must link to, or zero if that is not known.
 	// formerEnd is where the log ended before damage below the floor, or zero if that cannot be told.
 	formerEnd wire.LogID
+	// endsInRemnant says that a part of some later write lies beyond the last whole frame: its stamp, or its header.
+	endsInRemnant bool
 }
 
 // TakeSurvey reads a directory without changing it. It returns nil if there is no readable manifest.
@@ -52,15 +56,17 @@ func takeSurvey(disk Disk, read checkpointReader, digestOf DigestOf) (*Survey, e
 	if m == nil {
 		return nil, doubt
 	}
-	if err := m.raiseFloor(disk); err != nil {
+	floorInDoubt, err := m.raiseFloor(disk)
+	if err != nil {
 		return nil, err
 	}
 	s, err := surveyFrom(m, disk, read, digestOf)
 	if err != nil {
 		return nil, err
 	}
+	s.FloorInDoubt = floorInDoubt
 	if s.Damage != nil && s.Last.End < m.Floor.End {
-		if s.formerEnd, err = endBeyondFloor(m, disk); err != nil {
+		if err := s.findFormerEnd(disk); err != nil {
 			return nil, err
 		}
 	}
@@ -112,17 +118,35 @@ func surveyFrom(m *Manifest, disk Disk, read checkpointReader, digestOf DigestOf
 	return s, err
 }
 
-// endBeyondFloor follows the frames that were written after the last seal. It returns zero if those are damaged too.
-func endBeyondFloor(m *Manifest, disk Disk) (wire.LogID, error) {
-	tail := &Survey{Manifest: *m, Last: m.Floor}
+// findFormerEnd follows the frames that were written after the last seal. It finds nothing if those are damaged too.
+func (s *Survey) findFormerEnd(disk Disk) error {
+	tail := &Survey{Manifest: s.Manifest, Last: s.Manifest.Floor}
 	_, err := tail.readFrames(disk)
 	if err == nil {
 		err = tail.examineTail(disk)
 	}
 	if tail.Damage != nil || errors.Is(err, ErrUnreadable) {
-		return wire.LogID{}, nil
+		return nil
 	}
-	return tail.Last, err
+	s.formerEnd, s.endsInRemnant = tail.Last, tail.endsInRemnant
+	return err
+}
+
+// takeWitness stands in for a floor record that did not land, or is gone. The anchor or the memory mark has a frame which the
+// disk lacks. If the disk shows a trace of that write, it is damaged and not rolled back, and so knows how far its log went.
+func (s *Survey) takeWitness(frame wire.LogID) {
+	m, end := &s.Manifest, s.Last
+	if s.Damage != nil {
+		end = s.formerEnd
+	}
+	isLacked := frame.End > end.End && m.mayAnchor(frame) && frame.Compare(m.furthestHeld()) > 0
+	if !isLacked || s.Damage != nil && end == (wire.LogID{}) || !s.endsInRemnant && !s.FloorInDoubt {
+		return
+	}
+	s.formerEnd = frame
+	if s.Damage == nil {
+		s.Damage = fmt.Errorf("%w at %v, though the log was synced to %v", ErrDamaged, s.Last.End, frame.End)
+	}
 }
 
 // SyncIfPresent syncs a file, unless it is missing.
@@ -183,7 +207,9 @@ func (s *Survey) examineTail(disk Disk) error {
 		for offset := 0; offset < len(data); offset += wire.BlockBytes {
 			found, valid := parseStamp(data[offset:], m.Salt, at+wire.Position(offset))
 			switch {
-			case !valid || found.generation < m.Cut:
+			case !valid:
+				s.endsInRemnant = s.endsInRemnant || offset == 0 && beginsAfter(data, s.Last)
+			case found.generation < m.Cut:
 			case found.generation > m.Generation:
 				s.Damage = fmt.Errorf("%w: the manifest is older than the log", ErrDamaged)
 				return nil
@@ -191,7 +217,7 @@ func (s *Survey) examineTail(disk Disk) error {
 				s.Damage = fmt.Errorf("%w at %v, though the log was synced to %v", ErrDamaged, s.Last.End, found.durable)
 				return nil
 			default:
-				s.Torn, stamped = true, true
+				s.Torn, s.endsInRemnant, stamped = true, true, true
 			}
 		}
 		switch {
@@ -204,6 +230,15 @@ func (s *Survey) examineTail(disk Disk) error {
 			at, stamped = (at.Segment() + 1).Start(), false
 		}
 	}
+}
+
+// beginsAfter reports whether a block has the header of the frame that follows a mark.
+func beginsAfter(block []byte, mark wire.LogID) bool {
+	if len(block) < wire.BlockBytes {
+		return false
+	}
+	header := block[wire.StampBytes:]
+	return wire.FrameLength(header) > 0 && wire.Frame(header).After() == mark
 }
 
 // examineLaterSegments looks for segments that a backup lacked, and so left as they were when it was copied over the rest.
