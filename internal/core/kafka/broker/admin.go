@@ -2,9 +2,11 @@ package broker
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/core/kafka/useradmin"
 	"tideline/internal/core/wire"
 )
@@ -30,6 +32,10 @@ func (c *Conn) administer(x *exchange) bool {
 		c.describeLogDirs(x, request)
 	case *kmsg.DescribeQuorumRequest:
 		describeQuorum(c, x, request)
+	case *kmsg.ListConfigResourcesRequest:
+		listConfigResources(c, x, request)
+	case *kmsg.ElectLeadersRequest:
+		electLeaders(c, x, request)
 	case *kmsg.ListPartitionReassignmentsRequest: // No partition ever moves.
 	default:
 		if !useradmin.Serves(request) {
@@ -38,6 +44,53 @@ func (c *Conn) administer(x *exchange) bool {
 		administerUsers(c, x)
 	}
 	return true
+}
+
+// electLeaders has nothing to do, since every replica serves every partition. As in Kafka, a request for all lists only those that changed.
+func electLeaders(c *Conn, x *exchange, request *kmsg.ElectLeadersRequest) {
+	response := x.response.(*kmsg.ElectLeadersResponse)
+	names := mapped(request.Topics, func(topic kmsg.ElectLeadersRequestTopic) string { return topic.Topic })
+	c.consult(x, current(names), func(catalog *wire.Catalog) {
+		for i, topic := range request.Topics {
+			view := &catalog.Topics[i]
+			parts := mapped(topic.Partitions, func(number int32) kmsg.ElectLeadersResponseTopicPartition {
+				if !view.Has(int(number)) {
+					return kmsg.ElectLeadersResponseTopicPartition{Partition: number, ErrorCode: absent(view)}
+				}
+				return kmsg.ElectLeadersResponseTopicPartition{Partition: number, ErrorCode: protocol.ElectionNotNeeded}
+			})
+			response.Topics = append(response.Topics, kmsg.ElectLeadersResponseTopic{Topic: topic.Topic, Partitions: parts})
+		}
+	})
+}
+
+// listConfigResources lists the brokers, and the topics that the user may see. Version 0 asks only for clients' metrics.
+func listConfigResources(c *Conn, x *exchange, request *kmsg.ListConfigResourcesRequest) {
+	response := x.response.(*kmsg.ListConfigResourcesResponse)
+	const topics, brokers, loggers, metrics, groups int8 = 2, 4, 8, 16, 32 // The kinds of resource.
+	kinds := request.ResourceTypes
+	if slices.ContainsFunc(kinds, func(kind int8) bool { return !slices.Contains([]int8{topics, brokers, loggers, metrics, groups}, kind) }) {
+		response.ErrorCode = protocol.UnsupportedVersion
+		return
+	}
+	wants := func(kind int8) bool { return request.Version >= 1 && (len(kinds) == 0 || slices.Contains(kinds, kind)) }
+	add := func(kind int8, name string) {
+		c.grow(x, partitionBytes+2*len(name))
+		response.ConfigResources = append(response.ConfigResources, kmsg.ListConfigResourcesResponseConfigResource{Name: name, Type: kind})
+	}
+	c.consult(x, current(nil), func(catalog *wire.Catalog) {
+		for _, member := range catalog.Members {
+			if _, isBroker := findBroker(catalog, member.ID); isBroker && wants(brokers) {
+				add(brokers, strconv.Itoa(int(member.ID)))
+			}
+		}
+		if wants(topics) {
+			c.eachTopic(x, "", func() {}, func(view *wire.TopicView) (more bool) {
+				add(topics, view.Name)
+				return true
+			})
+		}
+	})
 }
 
 // unknownSize is every partition's. All share one log, and their bytes are not counted apart.

@@ -64,6 +64,8 @@ type Config struct {
 	Connection uint64
 	// Labelled may be nil. Each consumer of the whole log then has its batches made for it alone.
 	Labelled Labelled
+	// TopicNames may be nil. Each connection that fetches by ID then searches for its own names.
+	TopicNames TopicNames
 	// Contests is shared by the user's conversations, which must have one clock. If it is nil each waits afresh.
 	Contests quirks.Contests
 	// Host is a checksum of the client's address, without its port.
@@ -74,7 +76,7 @@ type Config struct {
 	Crowded bool
 	// HasUsers says that the cluster has security.
 	HasUsers bool
-	// UnixMillis is this node's date. It is needed only with HasUsers.
+	// UnixMillis is this node's date. It is needed only with HasUsers, and to list transactions by their age.
 	UnixMillis func() int64
 	// Rights are the user's, and may grow between two calls. Nil allows all.
 	Rights *access.Rights
@@ -208,7 +210,7 @@ func Laborious(request protocol.Request) bool {
 		partitions := 0
 		return slices.ContainsFunc(request.Topics, func(topic kmsg.FetchRequestTopic) bool {
 			partitions += len(topic.Partitions)
-			return topic.Topic == wire.WholeLogTopic || partitions > manyPartitions
+			return topic.Topic == wire.WholeLogTopic || topic.TopicID == wholeLogID || partitions > manyPartitions
 		})
 	case *kmsg.ConsumerGroupHeartbeatRequest:
 		return true // Its member may have a pattern, to be tried on every topic.
@@ -289,7 +291,7 @@ func (c *Conn) begin(x *exchange) {
 	case *kmsg.ProduceRequest:
 		c.produce(x, request)
 	case *kmsg.ApiVersionsRequest:
-		x.response = protocol.Versions(request)
+		x.response = Versions(request, c.config.TopicNames)
 		c.client.Recognize(request.ClientSoftwareName)
 	case *kmsg.MetadataRequest:
 		c.metadata(x, request)

@@ -45,6 +45,7 @@ type fetcher struct {
 
 	catalog      *wire.Catalog
 	topics       map[string]*wire.TopicView // The catalog's.
+	namesByID    map[[16]byte]string        // Of those that exist or are denied, if the last fetch gave IDs.
 	catalogBytes int
 	catalogAt    time.Duration
 	catalogHeeds wire.RemovalStamp
@@ -88,6 +89,8 @@ func (f *fetcher) begin(x *exchange, request *kmsg.FetchRequest) {
 	f.reopenErased()
 	f.reopenTrimmedWholeLog()
 	switch {
+	case !f.fillInNames(request):
+		f.findNames(x, request, func() { f.refresh(x, request, heeds, true) })
 	case !f.knowsAll(request):
 		f.refresh(x, request, heeds, true)
 	case f.now-f.catalogAt >= catalogLife, f.startsMayHaveRisen():
@@ -117,6 +120,7 @@ func (f *fetcher) refresh(x *exchange, request *kmsg.FetchRequest, heeds wire.Re
 		for i, name := range names {
 			f.topics[name] = &catalog.Topics[i]
 		}
+		f.noteIDs(request)
 		if f.adriftAt = min(f.adriftAt, f.now); catalog.Leader != 0 {
 			f.adriftAt = Never
 		}
@@ -152,11 +156,12 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest, heeds wire.Rem
 	}
 	for i, topic := range request.Topics {
 		view, parts := f.topics[topic.Topic], make([]protocol.FetchedPartition, len(topic.Partitions))
-		response.Topics[i] = protocol.FetchedTopic{Name: topic.Topic, Partitions: parts}
+		response.Topics[i] = protocol.FetchedTopic{Name: topic.Topic, ID: topic.TopicID, Partitions: parts}
+		isUnknownID := request.Version >= protocol.FirstFetchByID && f.namesByID[topic.TopicID] == ""
 		for j, asked := range topic.Partitions {
 			part, at := &parts[j], partition{topic.Topic, int(asked.Partition)}
 			*part = protocol.FetchedPartition{Partition: asked.Partition, Start: -1, End: -1, ReadFrom: -1}
-			if view.Has(at.number) {
+			if view.Has(at.number) && !isUnknownID {
 				part.Start, part.End = int64(view.Start(at.number)), int64(view.Ends[at.number])
 			}
 			if f.catalog.Trimmed && asked.FetchOffset >= part.Start {
@@ -165,6 +170,8 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest, heeds wire.Rem
 			switch {
 			case !isIsolationLevel(request.IsolationLevel):
 				part.Code = protocol.InvalidRequest
+			case isUnknownID:
+				part.Code = protocol.UnknownTopicID
 			case !view.Has(at.number):
 				part.Code = absent(view)
 			case isFenced(f.catalog, asked.CurrentLeaderEpoch):

@@ -9,12 +9,31 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// The times that stand for a partition's two ends, and for its latest time.
+// The times that stand for a partition's two ends, for its latest time, and for the bounds of its tiers. Any node serves all of a
+// partition, wherever that lies, so it is all local.
 const (
-	latest   = -1
-	earliest = -2
-	maxTime  = -3
+	latest                = -1
+	earliest              = -2
+	maxTime               = -3
+	earliestLocal         = -4
+	latestTiered          = -5
+	earliestPendingUpload = -6
 )
+
+// lowestTime is the last of those that a version of ListOffsets has.
+func lowestTime(version int16) int64 {
+	switch {
+	case version >= 11:
+		return earliestPendingUpload
+	case version >= 9:
+		return latestTiered
+	case version == 8:
+		return earliestLocal
+	case version == 7:
+		return maxTime
+	}
+	return earliest
+}
 
 // listOffsets is linearizable, so to read up to the latest offset is to read every record acknowledged before.
 func (c *Conn) listOffsets(x *exchange, request *kmsg.ListOffsetsRequest) {
@@ -29,13 +48,18 @@ func (c *Conn) listOffsets(x *exchange, request *kmsg.ListOffsetsRequest) {
 				part, at := &parts[j], partition{topic.Topic, int(asked.Partition)}
 				part.Default()
 				part.Partition = asked.Partition
+				time := asked.Timestamp
+				if time == earliestLocal {
+					asked.Timestamp = earliest
+				}
 				switch {
 				case !isIsolationLevel(request.IsolationLevel):
 					part.ErrorCode = protocol.InvalidRequest
 				case !view.Has(at.number):
 					part.ErrorCode = absent(view)
-				case asked.Timestamp < maxTime, asked.Timestamp == maxTime && request.Version < 7:
+				case time < lowestTime(request.Version):
 					part.ErrorCode = protocol.UnsupportedVersion
+				case time == latestTiered, time == earliestPendingUpload: // There is no such offset.
 				case asked.Timestamp == latest:
 					part.Offset, part.LeaderEpoch = int64(view.Ends[at.number]), int32(catalog.Term.Epoch())
 				case asked.Timestamp == earliest && !catalog.Trimmed:

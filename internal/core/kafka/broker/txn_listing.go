@@ -50,13 +50,23 @@ func (c *txnDesk) listTxns(x *exchange, request *kmsg.ListTransactionsRequest) {
 		}
 	}
 	slices.Sort(request.ProducerIDFilters)
+	pattern, err := compilePattern(protocol.Text(request.TransactionalIDPattern))
+	if err != nil {
+		response.ErrorCode = protocol.InvalidRegularExpression
+		return
+	}
+	matches := func(view *wire.TxnView) bool {
+		byAge := request.Version >= 1 && request.DurationFilterMillis >= 0
+		isOldEnough := !byAge || view.IsOpen() && c.config.UnixMillis()-view.BegunAt > request.DurationFilterMillis
+		return isOldEnough && (pattern == nil || pattern.MatchString(view.Name))
+	}
 	c.consult(x, current(nil), func(catalog *wire.Catalog) {
 		if catalog.Leader != c.config.Node {
 			return
 		}
 		c.eachTxn(x, 0, func(_ *wire.Catalog, view *wire.TxnView) {
 			_, hasID := slices.BinarySearch(request.ProducerIDFilters, int64(view.Producer.ID))
-			if (hasID || len(request.ProducerIDFilters) == 0) && (len(request.StateFilters) == 0 || slices.Contains(states, stateOf(view))) {
+			if (hasID || len(request.ProducerIDFilters) == 0) && (len(request.StateFilters) == 0 || slices.Contains(states, stateOf(view))) && matches(view) {
 				response.TransactionStates = append(response.TransactionStates, kmsg.ListTransactionsResponseTransactionState{
 					TransactionalID: view.Name, ProducerID: int64(view.Producer.ID), TransactionState: stateOf(view),
 				})

@@ -146,6 +146,7 @@ type Fetched struct {
 // FetchedTopic is one topic's part of a fetch response.
 type FetchedTopic struct {
 	Name       string
+	ID         [16]byte // It takes the place of the name from FirstFetchByID on.
 	Partitions []FetchedPartition
 }
 
@@ -182,7 +183,12 @@ func (f *Fetched) appendAround(out []byte, inserts *[]Insert) []byte {
 	}
 	out = count(out, len(f.Topics))
 	for _, topic := range f.Topics {
-		out = count(text(out, topic.Name), len(topic.Partitions))
+		if f.Version >= FirstFetchByID {
+			out = append(out, topic.ID[:]...)
+		} else {
+			out = text(out, topic.Name)
+		}
+		out = count(out, len(topic.Partitions))
 		for _, part := range topic.Partitions {
 			out = kbin.AppendInt16(kbin.AppendInt32(out, part.Partition), part.Code)
 			out = kbin.AppendInt64(kbin.AppendInt64(out, part.End), part.End) // Only committed records have offsets, so all is stable.

@@ -60,6 +60,7 @@ const (
 	MemberIDRequired                   Code = 79
 	GroupMaxSizeReached                Code = 81
 	FencedInstanceID                   Code = 82
+	ElectionNotNeeded                  Code = 84
 	GroupSubscribedToTopic             Code = 86
 	InvalidRecord                      Code = 87
 	ResourceNotFound                   Code = 91

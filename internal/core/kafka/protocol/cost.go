@@ -68,6 +68,8 @@ func countItems(request kmsg.Request) int {
 		return sumOf(r.Topics, func(t *kmsg.ListOffsetsRequestTopic) int { return len(t.Partitions) })
 	case *kmsg.OffsetForLeaderEpochRequest:
 		return sumOf(r.Topics, func(t *kmsg.OffsetForLeaderEpochRequestTopic) int { return len(t.Partitions) })
+	case *kmsg.ElectLeadersRequest:
+		return sumOf(r.Topics, func(t *kmsg.ElectLeadersRequestTopic) int { return len(t.Partitions) })
 	case *kmsg.MetadataRequest:
 		return len(r.Topics)
 	case *kmsg.FindCoordinatorRequest:

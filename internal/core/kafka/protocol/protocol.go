@@ -32,7 +32,7 @@ const (
 // the connection must be closed.
 var ErrRefused = errors.New("request refused")
 
-// served stops short of the versions that name topics only by ID. It otherwise goes as high as it can, because some
+// served stops short of the versions that name topics only by ID, but for Fetch. It otherwise goes as high as it can, because some
 // clients are told the broker's version and never ask. It goes lower than today's clients need, because librdkafka
 // switches features on by looking for old versions.
 func served() []kmsg.ApiVersionsResponseApiKey {
@@ -40,7 +40,7 @@ func served() []kmsg.ApiVersionsResponseApiKey {
 		return kmsg.ApiVersionsResponseApiKey{ApiKey: key.Int16(), MinVersion: oldest, MaxVersion: newest}
 	}
 	return []kmsg.ApiVersionsResponseApiKey{
-		api(kmsg.Produce, 0, 12), api(kmsg.Fetch, 4, 12), api(kmsg.ListOffsets, 1, 7), api(kmsg.Metadata, 0, 13),
+		api(kmsg.Produce, 0, 12), api(kmsg.Fetch, 4, 18), api(kmsg.ListOffsets, 1, 11), api(kmsg.Metadata, 0, 13),
 		api(kmsg.OffsetCommit, 1, 9), api(kmsg.OffsetFetch, 1, 9), api(kmsg.FindCoordinator, 0, 6),
 		api(kmsg.JoinGroup, 0, 9), api(kmsg.Heartbeat, 0, 4), api(kmsg.LeaveGroup, 0, 5), api(kmsg.SyncGroup, 0, 5),
 		api(kmsg.DescribeGroups, 0, 5), api(kmsg.ListGroups, 0, 5), api(kmsg.ApiVersions, 0, 4),
@@ -53,8 +53,9 @@ func served() []kmsg.ApiVersionsResponseApiKey {
 		api(kmsg.CreateACLs, 0, 3), api(kmsg.DeleteACLs, 0, 3), api(kmsg.AlterClientQuotas, 0, 1),
 		api(kmsg.DescribeUserSCRAMCredentials, 0, 0), api(kmsg.AlterUserSCRAMCredentials, 0, 0), api(kmsg.DescribeQuorum, 0, 1),
 		api(kmsg.AddPartitionsToTxn, 0, 3), api(kmsg.AddOffsetsToTxn, 0, 4), api(kmsg.TxnOffsetCommit, 0, 5), api(kmsg.EndTxn, 0, 5),
-		api(kmsg.ListTransactions, 0, 0), api(kmsg.DescribeTransactions, 0, 0), api(kmsg.DescribeProducers, 0, 0),
+		api(kmsg.ListTransactions, 0, 2), api(kmsg.DescribeTransactions, 0, 0), api(kmsg.DescribeProducers, 0, 0),
 		api(kmsg.ConsumerGroupHeartbeat, 0, 1), api(kmsg.ConsumerGroupDescribe, 0, 1),
+		api(kmsg.ListConfigResources, 0, 1), api(kmsg.ElectLeaders, 0, 2),
 	}
 }
 
@@ -81,6 +82,20 @@ func Versions(request *kmsg.ApiVersionsRequest) kmsg.Response {
 		response.Version, response.ErrorCode, response.ApiKeys = 0, UnsupportedVersion, servedAPIs[at:at+1]
 	}
 	return response
+}
+
+// FirstFetchByID is the first version of Fetch in which a topic has an ID and no name.
+const FirstFetchByID = 13
+
+// AskForNames keeps the client that gets a response of Versions to the fetches that name their topics.
+func AskForNames(response kmsg.Response) {
+	apis := &response.(*kmsg.ApiVersionsResponse).ApiKeys
+	*apis = slices.Clone(*apis)
+	for i, api := range *apis {
+		if api.ApiKey == kmsg.Fetch.Int16() {
+			(*apis)[i].MaxVersion = FirstFetchByID - 1
+		}
+	}
 }
 
 // Request is a request with its header.

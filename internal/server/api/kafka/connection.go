@@ -75,7 +75,7 @@ type connection struct {
 
 func (d *door) admit(client net.Conn, done func()) {
 	reader := socket.NewReader(client, nil) // A login is too short to need an allowance.
-	login := &login{ctx: gate.Context(client), keyring: d.keyring, reader: reader, client: client}
+	login := &login{ctx: gate.Context(client), keyring: d.keyring, reader: reader, client: client, names: d.config.TopicNames}
 	var user *security.User
 	err := socket.AcceptHandshake(login.ctx, client)
 	if err == nil {

@@ -60,6 +60,7 @@ func Serve(
 	d.config.SpareID = d.spareIDs.take
 	d.config.Progress = new(searchProgress)
 	d.config.Labelled = new(labelled)
+	d.config.TopicNames = new(topicNames)
 	d.groups = newGroups(hub, config.Broker.Node, config.GroupBytes, d.now)
 	go socket.AcceptLasting(ctx, listener, log, d.admit)
 	d.groups.run(ctx)

@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/core/kafka/broker"
 	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/net/gate"
 	"tideline/internal/net/socket"
@@ -31,6 +32,7 @@ type login struct {
 	keyring *security.Keyring
 	reader  *socket.Reader
 	client  io.Writer
+	names   broker.TopicNames
 
 	software string            // What the client has called itself.
 	exchange security.Exchange // Nil until the handshake.
@@ -103,7 +105,7 @@ func (l *login) takeRequest(data []byte) (user *security.User, err error) {
 	response := request.Body.ResponseKind()
 	switch body := request.Body.(type) {
 	case *kmsg.ApiVersionsRequest:
-		response = protocol.Versions(body)
+		response = broker.Versions(body, l.names)
 		l.software = strings.Clone(body.ClientSoftwareName)
 	case *kmsg.SASLHandshakeRequest:
 		err = l.shakeHands(body, response.(*kmsg.SASLHandshakeResponse))
