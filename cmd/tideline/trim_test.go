@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
 )
@@ -22,7 +23,7 @@ func TestAFetchHasNoBytesOfATrimmedEntry(t *testing.T) {
 	request, partition := kmsg.NewPtrFetchRequest(), kmsg.NewFetchRequestTopicPartition()
 	partition.FetchOffset, partition.PartitionMaxBytes = 1, 1<<20
 	request.MinBytes, request.MaxWaitMillis = 1, 1000
-	request.Topics = []kmsg.FetchRequestTopic{{Topic: "s", Partitions: []kmsg.FetchRequestTopicPartition{partition}}}
+	request.Topics = []kmsg.FetchRequestTopic{{TopicID: protocol.TopicID("s", 0), Partitions: []kmsg.FetchRequestTopicPartition{partition}}}
 	var sent []byte
 	for deadline := time.Now().Add(localtest.Patience); !bytes.Contains(sent, []byte("kept")); {
 		if time.Now().After(deadline) {

@@ -1919,3 +1919,4 @@ Not yet checked by anyone else.
 | The rounds `unsealed`, `unsealed-resume` and `unanchored-resume` | They stage records that never landed with an older record, and not with zeros. | As strict. Zeros are now noticed, so the damage would not have stayed hidden. |
 | The simulator's rehearsals | Half of those that damage the log also wipe the floor records. No power cut may put an intact disk in doubt. | Stricter. |
 | The check that a file of rows is on a majority | A disk that a revert or a twin replaced counts for the files that it had synced, byte for byte. | **Looser,** as it [asked the impossible](../bugs/testing/revert-2-rows-on-a-replaced-disk.md). Any other fault on a disk already counted it for every file. |
+| `TestAFetchHasNoBytesOfATrimmedEntry` | It sends the newest Fetch, which now gives the topic's ID. |
