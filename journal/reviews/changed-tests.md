@@ -1904,7 +1904,7 @@ failed once for want of one. The outage now lasts that second, and then until th
 | test | change |
 | --- | --- |
 | `TestCheckRefusesByFormAlone`, `TestOnlyRefusedNumbersAreSkipped` | The entry that is refused by its form alone has 8 MiB and a byte. The leader now judges one of over 1 MiB. |
-| `TestATopicKeepsItsSettingsOrRefusesThem`, `TestARefusalNamesTheSetting` | Three values that are now honoured were replaced with invalid ones of the same settings. |
+| `TestATopicKeepsItsSettingsOrRefusesThem`, `TestARefusalNamesTheSetting`, `TestADeletedTopicIsEmptyAndItsOffsetsGoOn` | Four values that are now honoured were replaced with invalid ones of the same settings. |
 | `TestPolicies`, `TestDefaultsThatAreWrittenBackTakeNothingAway` | They name the fields. The described `max.message.bytes`, once set, also admits large records. |
 | `TestAMessageWithAFlippedBitOrCutShortIsRefused` | A catalog may end before its defaults, as one of 0.2.0 does. |
 ## Floor records, and rows on a disk that was exchanged

@@ -124,7 +124,7 @@ func TestADeletedTopicIsEmptyAndItsOffsetsGoOn(t *testing.T) {
 	}
 	_, err := produce("too soon")
 	requireError(t, err, kerr.UnknownTopicOrPartition)
-	_, err = admin.CreateTopic(c.ctx, 2, -1, map[string]*string{"message.timestamp.type": new("LogAppendTime")}, "orders")
+	_, err = admin.CreateTopic(c.ctx, 2, -1, map[string]*string{"message.timestamp.type": new("BrokerTime")}, "orders")
 	requireError(t, err, kerr.InvalidConfig)
 	c.createTopic("orders", 2)
 	_, err = admin.CreateTopic(c.ctx, 2, -1, nil, "orders")
