@@ -68,6 +68,7 @@ func newRootCommand() *cobra.Command {
 		newRestoreCommand(),
 		newForceRestartCommand(),
 		newGiveUpCommand(), newMendCommand(),
+		newCheckKafkaCommand(),
 		newBenchCommand(),
 		newSimCommand(),
 		newVersionCommand(),

@@ -21,12 +21,13 @@ import (
 	"tideline/internal/tools/local/localtest"
 )
 
-func startApacheKafka(t *testing.T) *site {
+func startApacheKafka(t *testing.T, more ...string) *site {
 	s := newSite(&cluster{t: t})
 	broker, controller := s.nextAddress(), s.nextAddress()
 	settings := s.writeFile("kafka.properties", "process.roles=broker,controller", "node.id=1", "controller.quorum.voters=1@"+controller,
 		"listeners=PLAINTEXT://"+broker+",CONTROLLER://"+controller, "controller.listener.names=CONTROLLER", "log.dirs="+s.dir+"/data",
-		"offsets.topic.num.partitions=1", "offsets.topic.replication.factor=1", "transaction.state.log.replication.factor=1", "transaction.state.log.min.isr=1")
+		"offsets.topic.num.partitions=1", "offsets.topic.replication.factor=1", "transaction.state.log.replication.factor=1", "transaction.state.log.min.isr=1",
+		strings.Join(more, "\n"))
 	server := java("-cp", installed("broker")+"/*:"+installed("java")+"/*")
 	s.run(slices.Concat(server, []string{"kafka.tools.StorageTool", "format", "-t", "AAAAAAAAAAAAAAAAAAAAAg", "-c", settings})...)
 	s.launch(slices.Concat(server, []string{"kafka.Kafka", settings})...)

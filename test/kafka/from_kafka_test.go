@@ -28,6 +28,9 @@ func (s *site) guideSteps(source *site) (scripts []string) {
 	}
 	guide := localtest.Get(os.ReadFile("../../docs/from-kafka.md"))(s.t)
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)\n```").FindAllStringSubmatch(string(guide), -1) {
+		if strings.HasPrefix(block[1], "tideline ") { // These have tests of their own.
+			continue
+		}
 		setting := fmt.Sprintf("cd %s; PATH=$PWD:$PATH KAFKA=%s TIDELINE=%s", s.dir, source.bootstrap(), s.bootstrap())
 		commands := strings.Replace(block[1], "connect-mirror-maker.sh", "exec connect-mirror-maker.sh", 1) // So that it can be killed.
 		scripts = append(scripts, s.writeFile(fmt.Sprint("step-", len(scripts)), setting, commands))

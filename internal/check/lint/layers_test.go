@@ -40,7 +40,7 @@ var layers = [][]string{
 	{"server/monitor"},
 	{"server/api/native", "server/api/kafka", "server/api/web"},
 	{"server", "client"},
-	{"tools/local", "tools/demo", "tools/verify"},
+	{"tools/local", "tools/demo", "tools/verify", "tools/kafkacheck"},
 	{"tools/bench", "client/clienttest"},
 	{"tools/perf"},
 	{"cmd", "test", "compare", "examples"},

@@ -129,7 +129,20 @@ func Keys() []Key { return slices.Clone(keys) }
 // IsRetention reports whether the setting limits the age or the size of what a topic keeps.
 func (k Key) IsRetention() bool { return k.Name == RetentionMillis || k.Name == RetentionBytes }
 
-func findKey(name string) (Key, error) {
+// HasEffect reports whether the setting can change what a client gets.
+func (k Key) HasEffect() bool { return k.term != noTerm }
+
+// CheckInSync refuses to promise that more replicas have each record than a commit waits for.
+func CheckInSync(value string, replicas int) error {
+	majority := replicas/2 + 1
+	if wanted, _ := strconv.Atoi(strings.TrimSpace(value)); wanted > majority {
+		return fmt.Errorf("%s is at most %d, since a record is saved once a majority of the %d replicas has it", MinInSyncReplicas, majority, replicas)
+	}
+	return nil
+}
+
+// Find is the setting of this name.
+func Find(name string) (Key, error) {
 	at := slices.IndexFunc(keys, func(key Key) bool { return key.Name == name })
 	if at < 0 {
 		return Key{}, fmt.Errorf("a topic has no setting %.80q", name)

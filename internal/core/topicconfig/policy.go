@@ -74,7 +74,7 @@ var builtIn = func() (values [termCount]int64) {
 // TermsOf interprets settings that Change has made.
 func TermsOf(settings wire.Settings) (terms *Terms) {
 	for _, setting := range settings {
-		if key, err := findKey(setting.Name); err == nil && key.term != noTerm {
+		if key, err := Find(setting.Name); err == nil && key.term != noTerm {
 			if terms == nil {
 				terms = new(Terms)
 			}

@@ -19,7 +19,7 @@ func Change(old wire.Settings, changes []wire.SettingChange) (wire.Settings, err
 func ChangeOver(defaults, old wire.Settings, changes []wire.SettingChange) (wire.Settings, error) {
 	settings := slices.Clone(old)
 	for i, change := range changes {
-		key, err := findKey(change.Name)
+		key, err := Find(change.Name)
 		if err != nil {
 			return nil, err
 		}
@@ -63,7 +63,7 @@ func (k Key) changed(old string, change wire.SettingChange) (string, error) {
 // NeedsFormat9 names a setting that a leader of the release before would not honour, or is empty.
 func NeedsFormat9(settings wire.Settings) (name string) {
 	for _, setting := range settings {
-		key, _ := findKey(setting.Name)
+		key, _ := Find(setting.Name)
 		isNew := key.term == stamps || key.term == before || key.term == after || key.term == difference || key.term == maxLag
 		if setting.Value != key.Default && (isNew || key.term == batchBytes && key.number(setting.Value) > KafkasLargestBatch) {
 			return key.Name

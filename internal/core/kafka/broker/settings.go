@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -150,15 +149,13 @@ func (a *alteration) add(op wire.SettingOp, name string, value *string) {
 	a.Changes = append(a.Changes, wire.SettingChange{Op: op, Setting: wire.Setting{Name: name, Value: protocol.Text(value)}})
 }
 
-// checkQuorum refuses to promise that more replicas have each record than a commit waits for.
 func checkQuorum(catalog *wire.Catalog, changes []wire.SettingChange) flaw {
 	for _, change := range changes {
 		if change.Name != topicconfig.MinInSyncReplicas || change.Op != wire.SetValue {
 			continue
 		}
-		if wanted, _ := strconv.Atoi(strings.TrimSpace(change.Value)); wanted > quorum(catalog) {
-			return flaw{protocol.InvalidConfig, fmt.Sprintf("%s is at most %d, since a record is saved once a majority of the %d replicas has it",
-				change.Name, quorum(catalog), replicationFactor(catalog))}
+		if err := topicconfig.CheckInSync(change.Value, replicationFactor(catalog)); err != nil {
+			return flaw{protocol.InvalidConfig, err.Error()}
 		}
 	}
 	return flaw{}

@@ -37,14 +37,19 @@ func createACLs(request *kmsg.CreateACLsRequest, draft *access.Draft) *Refusal {
 		asked[user] = append(asked[user], a)
 	}
 	for _, name := range slices.Sorted(maps.Keys(asked)) {
-		if refusal := give(draft.Edit(name), asked[name]); refusal != nil {
-			return refusal
+		user := draft.Edit(name)
+		give(user, asked[name])
+		rights := access.RightsOf(user)
+		for _, a := range asked[name] {
+			if refusal := a.refusalFor(rights); refusal != nil {
+				return refusal
+			}
 		}
 	}
 	return nil
 }
 
-func give(user *wire.User, asked []acl) *Refusal {
+func give(user *wire.User, asked []acl) {
 	acls, held := aclsOf(user), grantsOf(user)
 	for _, a := range asked {
 		acls.add(a)
@@ -57,11 +62,13 @@ func give(user *wire.User, asked []acl) *Refusal {
 		}
 	}
 	acls.saveIn(user)
-	at := slices.IndexFunc(asked, func(a acl) bool { return !a.holdsFor(access.RightsOf(user)) })
-	if at < 0 {
+}
+
+// refusalFor takes the rights of a user who has been given the ACL.
+func (a acl) refusalFor(rights access.Rights) *Refusal {
+	if a.holdsFor(rights) {
 		return nil
 	}
-	a := asked[at]
 	if a.resource == resourceOf(topic, access.Everything) && (a.operation == all || slices.Contains(adminOperations(), a.operation)) {
 		return invalid("in Tideline whoever administers every topic administers the cluster and its users too. If you mean that, first allow ALTER of the cluster")
 	}
