@@ -88,13 +88,10 @@ func (c *Client) Topic(ctx context.Context, name string) (Topic, error) {
 }
 
 func topicOf(view wire.TopicView, floor wire.Floor) Topic {
-	topic := Topic{Name: view.Name, Settings: map[string]string{}}
+	topic := Topic{Name: view.Name, Settings: view.Settings.Map()}
 	for number, end := range view.Ends {
 		stream, start := PartitionStream(view.Name, number), view.Start(number)
 		topic.Partitions = append(topic.Partitions, Partition{stream, uint64(start), uint64(end), uint64(floor.Between(start, end))})
-	}
-	for _, setting := range view.Settings {
-		topic.Settings[setting.Name] = setting.Value
 	}
 	return topic
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tideline/internal/core/caller"
+	"tideline/internal/core/lookback"
 	"tideline/internal/core/wire"
 	"tideline/internal/net/socket"
 )
@@ -126,6 +127,7 @@ type Client struct {
 	markClosed  context.CancelFunc
 	born        time.Time
 	sockets     sync.WaitGroup // The goroutines of all links.
+	keys        *lookback.Keys
 
 	mu     sync.Mutex
 	caller *caller.Caller
@@ -156,6 +158,7 @@ func New(config Config) (*Client, error) {
 		handshakesWaiting = socket.DialsWaiting
 	}
 	c := &Client{
+		keys:        lookback.NewKeys(new(sync.Mutex), lookback.UsualKeys),
 		dial:        config.Dial,
 		timeout:     cmp.Or(config.Timeout, DefaultTimeout),
 		born:        time.Now(),

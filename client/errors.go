@@ -33,6 +33,7 @@ var (
 	ErrStreamEnded     = errors.New("the stream is closed, or the condition is on one that was deleted") // See Error.Stream.
 	ErrNoTopic         = errors.New("there is no such topic or partition")
 	ErrTopicExists     = errors.New("the topic exists already")
+	ErrNoKey           = errors.New("the topic has no record with this key, or the latest has no value")
 	ErrNoCursor        = errors.New("there is no such cursor")
 	ErrCursorChanged   = errors.New("the cursor is not as expected") // See Error.Cursor.
 	ErrWrongCluster    = errors.New("the cluster is not the one that this client expects")

@@ -71,26 +71,32 @@ type Query struct {
 
 // Start is where a read begins. The zero Start is the oldest entry that has not been deleted.
 type Start struct {
-	given  bool
-	origin wire.Origin
-	from   uint64
+	given, isLast bool
+	origin        wire.Origin
+	from          uint64
 }
 
 // AtIndex starts at an index of the whole log, or at any Reader.Position.
 func AtIndex(index uint64) Start {
 	origin, from := wire.StartAtPlace(index)
-	return Start{true, origin, from}
+	return Start{given: true, origin: origin, from: from}
 }
 
 // AtOffset starts at a place in a stream. The query must name exactly one, or one partition.
-func AtOffset(offset uint64) Start { return Start{true, wire.FromOffset, offset} }
+func AtOffset(offset uint64) Start { return Start{given: true, origin: wire.FromOffset, from: offset} }
 
 // AtTime starts with the first append by which some entry's time had reached t. The query names one stream or topic, or none.
 // With none, an entry that is dated more than an hour after it was saved counts as of when it was saved.
-func AtTime(t time.Time) Start { return Start{true, wire.FromTime, uint64(t.UnixMilli())} }
+func AtTime(t time.Time) Start {
+	return Start{given: true, origin: wire.FromTime, from: uint64(t.UnixMilli())}
+}
 
 // AtEnd starts after the latest entry.
-func AtEnd() Start { return Start{true, wire.FromEnd, 0} }
+func AtEnd() Start { return Start{given: true, origin: wire.FromEnd} }
+
+// AtLast starts with the last so many entries before Until or the present end, or with all that are left. The read passes over removed
+// entries. Unless it follows, it ends with the last of them.
+func AtLast(count uint64) Start { return Start{given: true, isLast: true, from: count} }
 
 func (q *Query) encode() *wire.ReadRequest {
 	request := &wire.ReadRequest{Origin: wire.FromOldest, Until: wire.Index(q.Until), Linearizable: q.Linearizable}
@@ -141,24 +147,38 @@ type Reader struct {
 
 // Open begins a read, and returns once its starting point is fixed: a read from AtEnd will then miss nothing that is
 // appended afterwards. The context limits only the opening. The reader must be closed.
-func (c *Client) Open(ctx context.Context, query Query) (*Reader, error) {
+func (c *Client) Open(ctx context.Context, query Query) (_ *Reader, err error) {
+	if query.From.isLast {
+		if query, err = c.aimAtLast(ctx, query); err != nil {
+			return nil, err
+		}
+	}
 	return c.openRead(ctx, query, newRemovals(&query))
 }
 
+func (c *Client) findNode(ctx context.Context, id int) error {
+	c.locate(ctx, id)
+	return checkNodeIDs(id)
+}
+
+func (r *Reader) submit(request *wire.ReadRequest, node int, timeout time.Duration) {
+	r.call = caller.Call{Request: request, Node: wire.NodeID(node), Timeout: timeout, Tag: r}
+	r.client.step(func(now time.Duration) { r.client.caller.Submit(now, &r.call) })
+}
+
 func (c *Client) openRead(ctx context.Context, query Query, removals removals) (*Reader, error) {
-	c.locate(ctx, query.Node)
-	if err := checkNodeIDs(query.Node); err != nil {
+	if err := c.findNode(ctx, query.Node); err != nil {
 		return nil, err
 	}
 	r := &Reader{client: c, ready: make(chan struct{}, 1), removals: removals}
 	if query.From.origin == wire.FromTime {
 		r.awaitedTime = new(int64(query.From.from))
 	}
-	r.call = caller.Call{Request: r.removals.askIn(query.encode()), Node: wire.NodeID(query.Node), Tag: r}
-	if !query.Follow {
-		r.call.Timeout = c.timeout
+	timeout := c.timeout
+	if query.Follow {
+		timeout = 0
 	}
-	c.step(func(now time.Duration) { c.caller.Submit(now, &r.call) })
+	r.submit(r.removals.askIn(query.encode()), query.Node, timeout)
 	if c.needsLocating(query.Node) {
 		opening, opened := context.WithCancel(ctx)
 		defer opened()
@@ -259,24 +279,34 @@ func (r *Reader) Close() { r.client.cancel(&r.call) }
 
 // refill waits for the next message, and unpacks it on this goroutine, outside the client's lock.
 func (r *Reader) refill(ctx context.Context) error {
-	for r.damage == nil {
-		message, err := r.take(nil)
-		if err != nil {
-			return err
-		}
-		if message != nil {
-			if r.hold(message); r.Buffered() > 0 {
-				return nil // Any damage comes after these.
-			}
-			break
+	if r.damage != nil {
+		return r.damage
+	}
+	message, err := r.await(ctx)
+	if err != nil {
+		return err
+	}
+	if r.hold(message); r.Buffered() > 0 {
+		return nil // Any damage comes after these.
+	}
+	return r.damage
+}
+
+func (r *Reader) await(ctx context.Context) (*wire.Entries, error) {
+	for {
+		if message, err := r.take(nil); message != nil || err != nil {
+			return message, err
 		}
 		select {
 		case <-r.ready:
 		case <-ctx.Done():
-			return &Error{cause: ctx.Err()}
+			return nil, &Error{cause: ctx.Err()}
 		}
 	}
-	return r.damage
+}
+
+func damaged(err error) error {
+	return &Error{Detail: "a replica sent damaged entries: " + err.Error()}
 }
 
 // take returns the next message, or why there will be none, or neither. In that last case it leaves the visitor, if
@@ -329,7 +359,7 @@ func (r *Reader) unpack(entries []Entry, message *wire.Entries) []Entry {
 		}
 	})
 	if err != nil {
-		r.damage = &Error{Detail: "a replica sent damaged entries: " + err.Error()}
+		r.damage = damaged(err)
 		return entries[:0]
 	}
 	if r.removals.note(message, entries); overtaking != nil {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -33,6 +34,7 @@ absent is null. One that is not UTF-8 is null too, and is given in key_base64 or
 		Example: `  tideline read --addr 127.0.0.1:7100 --stream orders --linearizable
   tideline read --addr 127.0.0.1:7100 --from 1000 --follow --json
   tideline read --topic shipments --last 10
+  tideline read --stream orders --backward --count 3
   tideline read --addr 127.0.0.1:7100 --node 3 | sha256sum`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -42,8 +44,8 @@ absent is null. One that is not UTF-8 is null too, and is given in key_base64 or
 			if err := request.CheckAddresses(); err != nil {
 				return usageErrorf("--stream, --topic or --partition: %w", err)
 			}
-			if command.Flags().Changed("prefix") && (query.Prefix == "" || command.Flags().Changed("last")) {
-				return usageErrorf("--prefix cannot be empty, or go with --last")
+			if command.Flags().Changed("prefix") && query.Prefix == "" {
+				return usageErrorf("--prefix cannot be empty")
 			}
 			if command.Flags().Changed("node") && query.Node < 1 {
 				return usageErrorf("--node is a replica's ID, from 1")
@@ -52,16 +54,11 @@ absent is null. One that is not UTF-8 is null too, and is given in key_base64 or
 			if query.From, err = span.start(command.Flags().Changed); err != nil {
 				return err
 			}
-			if skipRemoved || query.From == (client.Start{}) {
+			if skipRemoved || query.From == (client.Start{}) || span.isBackward || command.Flags().Changed("last") {
 				query.OnRemoved = noteRemovals(command.ErrOrStderr())
 			}
 			cluster.trustRelays = cluster.trustRelays || wire.NodeID(query.Node).IsRelay() // To name one is to choose it.
 			return cluster.with(func(log *client.Client) error {
-				if command.Flags().Changed("last") {
-					if err := aimAtLast(command.Context(), log, &query, span.last); err != nil {
-						return err
-					}
-				}
 				err := printEntries(command, log, query, &span, cluster.config.Timeout, asJSON)
 				if query.Follow && errors.Is(err, context.Canceled) {
 					return nil // Ctrl-C is how following ends.
@@ -82,6 +79,7 @@ absent is null. One that is not UTF-8 is null too, and is given in key_base64 or
 	flags.BoolVar(&query.Stale, "stale", false, "accept the copy of a node that has long had no leader, as --node does")
 	flags.BoolVarP(&query.Follow, "follow", "f", false, "wait for new entries, until Ctrl-C")
 	flags.BoolVar(&skipRemoved, "skip-removed", false, "pass over deleted and expired entries, as a read from the oldest does")
+	command.MarkFlagsMutuallyExclusive("backward", "follow")
 	flags.IntVar(&query.Node, "node", 0, "read this replica's own copy")
 	flags.BoolVar(&asJSON, "json", false, "print each entry as a JSON object")
 	return command
@@ -91,13 +89,20 @@ func printEntries(
 	command *cobra.Command, log *client.Client, query client.Query, span *readSpan, timeout time.Duration, asJSON bool,
 ) error {
 	ctx := command.Context()
-	opening, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	reader, err := log.Open(opening, query)
-	if err != nil {
-		return err
+	entries, isAwaited := log.ReadBackward(ctx, query), func() bool { return false }
+	if !span.isBackward {
+		opening, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		if command.Flags().Changed("last") { // Each read of that search has the timeout.
+			opening = ctx
+		}
+		reader, err := log.Open(opening, query)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		entries, isAwaited = reader.All(ctx), func() bool { return reader.Buffered() == 0 }
 	}
-	defer reader.Close()
 	unseen := slices.Clone(query.Streams)
 	if query.Follow {
 		warnOfUnwritten(ctx, log, unseen, command.ErrOrStderr())
@@ -105,7 +110,7 @@ func printEntries(
 	buffer := bufio.NewWriterSize(command.OutOrStdout(), 64<<10)
 	encoder := json.NewEncoder(buffer)
 	encoder.SetEscapeHTML(false)
-	for entry, err := range reader.All(ctx) {
+	for entry, err := range entries {
 		switch {
 		case err != nil:
 		case !span.takes(entry):
@@ -115,16 +120,17 @@ func printEntries(
 			buffer.Write(entry.Value)
 			err = buffer.WriteByte('\n')
 		}
-		if err == nil && (reader.Buffered() == 0 || span.count == 0) {
+		if err == nil && isAwaited() {
 			err = buffer.Flush()
 		}
 		if err != nil || span.count == 0 {
-			return err
+			flushed := buffer.Flush()
+			return cmp.Or(err, flushed)
 		}
 		unseen = slices.DeleteFunc(unseen, func(stream string) bool { return stream == entry.Stream })
 	}
 	warnOfUnwritten(ctx, log, unseen, command.ErrOrStderr())
-	return nil
+	return buffer.Flush()
 }
 
 // noteRemovals says that a read passes over entries. It does so once a second at most, since a log may have millions of gaps.

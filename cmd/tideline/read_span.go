@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,6 +16,7 @@ import (
 type readSpan struct {
 	from, offset, last, count uint64
 	since                     moment // Zero once an entry has reached it.
+	isBackward                bool
 }
 
 func (s *readSpan) addFlags(command *cobra.Command) {
@@ -27,9 +27,11 @@ func (s *readSpan) addFlags(command *cobra.Command) {
 	flags.Var(&s.since, "since", "start at the first entry dated so late: a `time` such as 2027-01-08T09:00:00Z, or an age such as 15m")
 	flags.Uint64Var(&s.count, "count", 0, "stop after `N` entries")
 	command.MarkFlagsMutuallyExclusive("from", "offset", "last", "since")
+	flags.BoolVar(&s.isBackward, "backward", false, "print the latest entry first, and go back to the oldest or to --from")
+	command.MarkFlagsMutuallyExclusive("backward", "offset", "last", "since")
 }
 
-// start is where the read begins, unless that is by --last, which needs the cluster.
+// start is where the read begins.
 func (s *readSpan) start(given func(flag string) bool) (start client.Start, err error) {
 	if !given("count") {
 		s.count = math.MaxUint64
@@ -41,6 +43,8 @@ func (s *readSpan) start(given func(flag string) bool) (start client.Start, err 
 		return client.AtIndex(s.from), nil
 	case given("offset"):
 		return client.AtOffset(s.offset), nil
+	case given("last"):
+		return client.AtLast(s.last), nil
 	case given("since"):
 		return client.AtTime(s.since.Time), nil
 	}
@@ -55,103 +59,6 @@ func (s *readSpan) takes(entry client.Entry) bool {
 	s.since = moment{}
 	s.count--
 	return true
-}
-
-// aimAtLast makes a query start with the last of its entries, and unless it follows, end where the log does now.
-func aimAtLast(ctx context.Context, log *client.Client, query *client.Query, count uint64) error {
-	tails, end, err := tailsOf(ctx, log, *query)
-	if err != nil {
-		return err
-	}
-	if query.From = client.AtIndex(end); !query.Follow {
-		query.Until = end
-	}
-	if count == 0 {
-		return nil
-	}
-	var indexes []uint64
-	for _, tail := range tails {
-		tail.Until, tail.Node, tail.Linearizable, tail.Stale = end, query.Node, query.Linearizable, query.Stale
-		found, err := tail.lastIndexes(ctx, log, count)
-		if err != nil {
-			return err
-		}
-		indexes = append(indexes, found...)
-	}
-	slices.Sort(indexes)
-	indexes = slices.Compact(indexes)
-	if query.From = (client.Start{}); uint64(len(indexes)) >= count {
-		query.From = client.AtIndex(indexes[uint64(len(indexes))-count])
-	}
-	return nil
-}
-
-// tail is a query for one stream or the whole log, which lacks its start.
-type tail struct {
-	client.Query
-	end uint64
-	at  func(uint64) client.Start
-}
-
-// tailsOf gives one for each stream that a query reads, and where the log ends.
-func tailsOf(ctx context.Context, log *client.Client, query client.Query) (tails []tail, logEnd uint64, err error) {
-	if (query.Stale || query.Node != 0) && !query.Linearizable {
-		return localTail(ctx, log, query)
-	}
-	for _, name := range query.Topics {
-		topic, err := log.Topic(ctx, name)
-		if err != nil {
-			return nil, 0, err
-		}
-		for number, partition := range topic.Partitions {
-			if len(query.Partitions) == 0 || slices.Contains(query.Partitions, number) {
-				tails = append(tails, tail{client.Query{Topics: []string{name}, Partitions: []int{number}}, partition.NextOffset, client.AtOffset})
-			}
-		}
-	}
-	end, err := log.End(ctx, query.Streams...)
-	for i, next := range end.Offsets {
-		tails = append(tails, tail{client.Query{Streams: query.Streams[i : i+1]}, next, client.AtOffset})
-	}
-	if len(query.Streams)+len(query.Topics) == 0 {
-		tails = []tail{{end: end.Index, at: client.AtIndex}}
-	}
-	return tails, end.Index, err
-}
-
-// localTail needs no majority, which the ends of streams do. It looks back by index, and so may read more.
-func localTail(ctx context.Context, log *client.Client, query client.Query) (tails []tail, logEnd uint64, err error) {
-	query.From, query.Until, query.Follow = client.AtEnd(), 0, false
-	reader, err := log.Open(ctx, query)
-	if err != nil {
-		return nil, 0, err
-	}
-	defer reader.Close()
-	for _, err := range reader.All(ctx) {
-		if err != nil {
-			return nil, 0, err
-		}
-	}
-	return []tail{{query, reader.Position(), client.AtIndex}}, reader.Position(), nil
-}
-
-// lastIndexes finds so many entries, or all that are left. Any may have been removed, so it looks back over longer and longer spans.
-func (t tail) lastIndexes(ctx context.Context, log *client.Client, count uint64) (indexes []uint64, _ error) {
-	t.OnRemoved = func(client.Removal) {}
-	for span := min(count, t.end); ; span = min(2*span, t.end) {
-		t.From, indexes = t.at(t.end-span), nil
-		for entry, err := range log.Read(ctx, t.Query) {
-			if err != nil {
-				return nil, err
-			}
-			if indexes = append(indexes, entry.Index); uint64(len(indexes)) > count {
-				indexes = indexes[1:]
-			}
-		}
-		if uint64(len(indexes)) == count || span == t.end {
-			return indexes, nil
-		}
-	}
 }
 
 // warnOfUnwritten points out streams that may be misspelt. That is no failure, since a script may read before anything is

@@ -62,6 +62,30 @@ func (f *Feed) trackTopics(r *read) *wire.Result {
 	return f.widen(r, added)
 }
 
+// endOfStreams is the index after a read's last entry, if it asks for that and the rows are at hand. See wire.OfItsStreams.
+func endOfStreams(log *state.State, r *read) (end wire.Index) {
+	if r.wholeLog || r.from != wire.OfItsStreams {
+		return wire.Forever
+	}
+	looked := 0
+	for _, s := range r.subscriptions {
+		partitions := 1
+		if s.stream == "" {
+			continue
+		} else if s.addressing == wire.AsTopic {
+			partitions = max(log.Partitions(s.stream), 1)
+		}
+		for partition := range partitions {
+			stream := wire.PartitionStream(s.stream, partition)
+			if looked++; looked > wire.MaxStreamsPerRead || !log.Knows(stream) {
+				return wire.Forever
+			}
+			end = max(end, log.Stream(stream).End.Index)
+		}
+	}
+	return end
+}
+
 // formerPartitions lists the streams that a subscription's topic had before it was deleted, and has no longer.
 func formerPartitions(log *state.State, s *subscription) (streams []string) {
 	if s.addressing != wire.AsTopic || !log.Knows(s.stream) {

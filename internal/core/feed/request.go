@@ -206,7 +206,7 @@ func (f *Feed) begin(r *read) {
 		return
 	}
 	if end = min(end, f.withholding.firstStopOf(r)); r.origin == wire.FromEnd {
-		r.origin, r.from = wire.FromIndex, uint64(end)
+		r.origin, r.from = wire.FromIndex, uint64(min(end, endOfStreams(f.state, r)))
 	}
 	if r.endAtStart = end; r.until == 0 {
 		r.until = end

@@ -12,7 +12,7 @@ type Origin uint8
 const (
 	// FromIndex starts at the first matching entry whose index is at least From.
 	FromIndex Origin = iota
-	// FromEnd starts at the end of the log. From is ignored.
+	// FromEnd starts at the end of the log. From is 0 or OfItsStreams.
 	FromEnd
 	// FromOffset starts at an offset. The read must name exactly one stream.
 	FromOffset
@@ -27,6 +27,10 @@ const (
 
 // Forever, as a ReadRequest's Until, follows the log without end.
 const Forever = ^Index(0)
+
+// OfItsStreams, as the From of a read FromEnd, lets it start as early as just after the last entry of its streams. It gets the same
+// entries either way, and its first message tells how far back a search must go.
+const OfItsStreams = ^uint64(0)
 
 // SinceNow, as a ReadRequest's Since, is where the log ends when the read begins.
 const SinceNow = ^Position(0)

@@ -24,6 +24,15 @@ func (s Settings) Get(name string) string {
 	return ""
 }
 
+// Map has the values by their names.
+func (s Settings) Map() map[string]string {
+	values := make(map[string]string, len(s))
+	for _, setting := range s {
+		values[setting.Name] = setting.Value
+	}
+	return values
+}
+
 // Size is about how much memory the settings take, and no less than their encoding.
 func (s Settings) Size() (bytes int) {
 	for _, setting := range s {

@@ -42,6 +42,7 @@ func (t *Traffic) StartTrimmer() {
 	repeat(u.writer, 3, u.write)
 	repeat(u.admin, 20, u.administer)
 	repeat(u.reader.client, 8, u.read)
+	t.startLookers(u.keys)
 }
 
 // repeat does one thing at a time, with about so many of the usual pauses between.

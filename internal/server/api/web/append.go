@@ -36,10 +36,14 @@ type receipt struct {
 	Offset  wire.Offset `json:"offset"`
 	Stream  string      `json:"stream,omitempty"`
 	Repeat  bool        `json:"repeat,omitempty"`
+
+	NextOffsets map[string]wire.Offset `json:"next_offsets,omitempty"`
+	Detail      string                 `json:"detail,omitempty"`
 }
 
 // appendMany takes an appendRequest, or as NDJSON only its entries.
 func (v *visit) appendMany() error {
+	v.wantsOffsets = orZero(optional(v, "next_offsets", asFlag))
 	media, charset, err := v.contentType()
 	if err != nil {
 		return err
@@ -87,6 +91,7 @@ func (v *visit) appendRaw(model record) error {
 	if err != nil {
 		return err
 	}
+	v.wantsOffsets = orZero(optional(v, "next_offsets", asFlag))
 	model.Key = (*jsonText)(optional(v, "key", asText))
 	request := v.numbering()
 	if offset := optional(v, "if_next_offset", asNumber); offset != nil {
@@ -199,7 +204,11 @@ func (v *visit) save(request *appendRequest) error {
 	if err != nil {
 		return err
 	}
-	return v.reply(receipt{saved, result.Index, result.Offset, result.Stream, result.Repeat})
+	reply := receipt{Outcome: saved, Index: result.Index, Offset: result.Offset, Stream: result.Stream, Repeat: result.Repeat}
+	if v.wantsOffsets {
+		v.addNextOffsets(&reply, message, result)
+	}
+	return v.reply(reply)
 }
 
 var errKeyReused = &problem{

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tideline/internal/core/lookback"
 	"tideline/internal/core/wire"
 	"tideline/internal/net/gate"
 	"tideline/internal/net/socket"
@@ -65,6 +66,7 @@ type door struct {
 	visits  tally
 	memory  tally
 	origins *http.CrossOriginProtection
+	keys    *lookback.Keys
 	shares  sync.Map // From a user's name to its *share.
 	meters  sync.Map // From a connection to its *headerMeter.
 	watches sync.Map // Of each connection that a user has logged in on, its *accountWatch.
@@ -89,6 +91,10 @@ func routes() []route {
 		{"POST /v1/append", users, (*visit).appendMany, takesEntries},
 		{"POST /v1/append/{stream}", users, (*visit).appendToStream, takesEntries},
 		{"POST /v1/topics/{topic}", users, (*visit).appendToTopic, takesEntries},
+		{"GET /v1/topics", users, (*visit).listTopics, answersJSON},
+		{"GET /v1/topics/{topic}", users, (*visit).describeTopic, answersJSON},
+		{"PUT /v1/topics/{topic}", users, (*visit).createTopic, answersJSON},
+		{"GET /v1/topics/{topic}/keys/{key}", users, (*visit).latest, answersJSON},
 		{"PATCH /v1/topics/{topic}", users, (*visit).configure, answersJSON},
 		{"POST /v1/close/{name}", users, (*visit).closeStream, answersJSON},
 		{"POST /v1/delete/{name}", users, (*visit).deleteStream, answersJSON},
@@ -146,7 +152,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) {
 func NewHandler(options Options) http.Handler { return newDoor(options).handler() }
 
 func newDoor(options Options) *door {
-	return &door{Options: options, origins: http.NewCrossOriginProtection()}
+	return &door{Options: options, origins: http.NewCrossOriginProtection(), keys: lookback.NewKeys(new(sync.Mutex), lookback.UsualKeys)}
 }
 
 func (d *door) handler() http.Handler {

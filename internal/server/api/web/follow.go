@@ -35,7 +35,12 @@ type eventStream struct {
 func (v *visit) follow() error {
 	toEnd := orZero(optional(v, "to_end", asFlag))
 	wantsNoGaps := orZero(optional(v, "no_gaps", asFlag))
-	request, _, err := v.readRequest()
+	last := optional(v, "last", asNumber)
+	request, moved, err := v.readRequest()
+	if err == nil && last != nil && v.request.Header.Get(lastEventHeader) == "" {
+		_, err = v.startAtLast(request, moved, wire.Forever, *last)
+		request.SkipDeleted = true
+	}
 	if err != nil {
 		return err
 	}

@@ -33,6 +33,7 @@ paths:
         - $ref: "#/components/parameters/remember"
         - $ref: "#/components/parameters/idempotency_key"
         - $ref: "#/components/parameters/traceparent"
+        - $ref: "#/components/parameters/next_offsets"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/cluster"
       requestBody:
@@ -72,6 +73,7 @@ paths:
         - $ref: "#/components/parameters/remember"
         - $ref: "#/components/parameters/idempotency_key"
         - $ref: "#/components/parameters/traceparent"
+        - $ref: "#/components/parameters/next_offsets"
         - $ref: "#/components/parameters/if_next_offset"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/cluster"
@@ -163,7 +165,58 @@ paths:
       summary: Remove a stream and all of its entries. No condition on it holds until an append with none begins it again
       parameters: *endParameters
       responses: *endResponses
+  /v1/topics:
+    get:
+      operationId: listTopics
+      summary: A page of the topics that the user may see, in the order of their names, linearizably
+      parameters: &namesParameters
+        - {name: prefix, in: query, schema: {type: string}, description: How their names begin.}
+        - {name: page, in: query, schema: {type: string}, description: "The next_page of the last answer, which is a name."}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/cluster"
+      responses:
+        "200":
+          description: The topics, and next_page unless this is the last.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Topics"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/topics/{topic}/keys/{key}:
+    get:
+      operationId: latest
+      summary: A key's latest record in any partition of a topic, linearizably
+      description: If there is none, or it has no value, the answer is 404 with the reason no_key.
+      parameters:
+        - {name: topic, in: path, required: true, schema: {type: string}}
+        - {name: key, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/cluster"
+      responses:
+        "200":
+          description: The record.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Entry"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/topics/{topic}:
+    get:
+      operationId: describeTopic
+      summary: A topic's partitions and its own settings, linearizably
+      parameters:
+        - {name: topic, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/cluster"
+      responses:
+        "200":
+          description: The topic.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Topic"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    put:
+      operationId: createTopic
+      summary: Make a topic, unless there is one or a stream of that name
+      parameters:
+        - {name: topic, in: path, required: true, schema: {type: string}}
+        - {name: partitions, in: query, schema: {type: integer, minimum: 1, default: 1}}
+        - {name: set, in: query, schema: {type: array, items: {type: string}}, description: "A setting, as name=value."}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/cluster"
+      responses: *endResponses
     patch:
       operationId: configure
       summary: Change a topic's settings, all together or not at all
@@ -202,6 +255,7 @@ paths:
         - $ref: "#/components/parameters/remember"
         - $ref: "#/components/parameters/idempotency_key"
         - $ref: "#/components/parameters/traceparent"
+        - $ref: "#/components/parameters/next_offsets"
         - $ref: "#/components/parameters/if_next_offset"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/cluster"
@@ -315,11 +369,7 @@ paths:
     get:
       operationId: listStreams
       summary: A page of the streams that the user may see, in the order of their names, with their next offsets, linearizably
-      parameters:
-        - {name: prefix, in: query, schema: {type: string}, description: How their names begin.}
-        - {name: page, in: query, schema: {type: string}, description: "The next_page of the last answer, which is a name."}
-        - $ref: "#/components/parameters/timeout"
-        - $ref: "#/components/parameters/cluster"
+      parameters: *namesParameters
       responses:
         "200":
           description: The streams, and next_page unless this is the last.
@@ -338,6 +388,7 @@ paths:
         - $ref: "#/components/parameters/from_offset"
         - $ref: "#/components/parameters/from_time"
         - $ref: "#/components/parameters/from_end"
+        - $ref: "#/components/parameters/last"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/prefix"
         - $ref: "#/components/parameters/skip_removed"
@@ -345,6 +396,10 @@ paths:
         - name: stale
           in: query
           description: Accept the copy of a node that has had no leader for some seconds, or has stopped copying. It answers 503 otherwise.
+          schema: {type: boolean}
+        - name: backward
+          in: query
+          description: Give the latest entry first, and pass over removed ones. Only from and until bound such a read, and its next is the until to go on with.
           schema: {type: boolean}
         - {name: until, in: query, schema: {$ref: "#/components/schemas/Number"}, description: The index to stop before.}
         - {name: limit, in: query, schema: {$ref: "#/components/schemas/Number"}, description: The most entries to give.}
@@ -378,6 +433,7 @@ paths:
         - $ref: "#/components/parameters/from_offset"
         - $ref: "#/components/parameters/from_time"
         - $ref: "#/components/parameters/from_end"
+        - $ref: "#/components/parameters/last"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/prefix"
         - $ref: "#/components/parameters/skip_removed"
@@ -550,6 +606,18 @@ components:
       description: The time to start at, in RFC 3339 or in milliseconds since 1970. Name one stream or topic, or none.
       schema: {type: string}
     from_end: {name: from_end, in: query, description: Start after the latest entry., schema: {type: boolean}}
+    last:
+      name: last
+      in: query
+      description: Start with the last so many entries, or with all that are left, and pass over removed ones.
+      schema: {$ref: "#/components/schemas/Number"}
+    next_offsets:
+      name: next_offsets
+      in: query
+      description: >-
+        Have the receipt say where the append left each of its streams. Unless it has only one, or a condition on each,
+        the entries are read back for that, which needs the right to read them.
+      schema: {type: boolean}
     skip_removed:
       name: skip_removed
       in: query
@@ -668,6 +736,31 @@ components:
         offset: {$ref: "#/components/schemas/Number"}
         stream: {type: string, description: "The partition that was chosen for the first entry, if one was. A repeat leaves it out."}
         repeat: {type: boolean, description: "Present if an earlier try had saved the append, so that this one added nothing."}
+        next_offsets: {type: object, additionalProperties: {$ref: "#/components/schemas/Number"}, description: "By stream, if they were asked for."}
+        detail: {type: string, description: "Why next_offsets is missing, though it was asked for. The append is saved all the same."}
+    Topic:
+      type: object
+      additionalProperties: false
+      required: [name, partitions, settings]
+      properties:
+        name: {type: string}
+        partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
+        settings: {type: object, additionalProperties: {type: string}}
+    Partition:
+      type: object
+      additionalProperties: false
+      required: [stream, first_offset, next_offset]
+      properties:
+        stream: {type: string}
+        first_offset: {$ref: "#/components/schemas/Number"}
+        next_offset: {$ref: "#/components/schemas/Number"}
+    Topics:
+      type: object
+      additionalProperties: false
+      required: [topics]
+      properties:
+        topics: {type: array, items: {$ref: "#/components/schemas/Topic"}}
+        next_page: {type: string}
     Refusal:
       type: object
       additionalProperties: false
@@ -679,7 +772,7 @@ components:
           enum: [invalid, unauthenticated, denied, forbidden, over_quota,
                  sequence_gap, sequence_conflict, wrong_cluster, client_retired, gone, condition_failed, too_large,
                  not_issued, beyond_the_end, busy, unavailable, disk_full,
-                 no_topic, no_cursor, cursor_changed, stream_ended, overtaken, bad_setting, not_found, unsupported, idempotency_key_reused]
+                 no_topic, topic_exists, no_key, no_cursor, cursor_changed, stream_ended, overtaken, bad_setting, not_found, unsupported, idempotency_key_reused]
         detail: {type: string, description: For people.}
         stream: {type: string, description: With condition_failed.}
         next_offset: {$ref: "#/components/schemas/Number"}
@@ -701,7 +794,7 @@ components:
       type: object
       description: |
         There is more to read, from next, while next is less than end. Until a read from a time has given an entry, its next is
-        no index but a number of 2^52 or more, which stands for that time.
+        no index but a number of 2^52 or more, which stands for that time. A backward read has more, until next, while next is above its from.
       additionalProperties: false
       required: [cluster, entries, next, end]
       properties:

@@ -49,6 +49,7 @@ var refusalStatuses = map[wire.Code]int{
 	wire.StreamEnded:      http.StatusConflict,
 	wire.OverQuota:        http.StatusForbidden,
 	wire.NoTopic:          http.StatusNotFound,
+	wire.TopicExists:      http.StatusConflict,
 	wire.SequenceGap:      http.StatusConflict,
 	wire.SequenceConflict: http.StatusConflict,
 	wire.WrongCluster:     http.StatusConflict,

@@ -151,26 +151,26 @@ func (v *visit) read() error {
 	}
 	wait := orZero(optional(v, "wait", asWait))
 	mayBeStale := orZero(optional(v, "stale", asFlag)) // See client.Query.Stale.
+	isBackward, last := orZero(optional(v, "backward", asFlag)), optional(v, "last", asNumber)
+	if isBackward && (last != nil || wait > 0) || last != nil && wait > 0 {
+		v.note(errors.New("give only one of backward, last and wait"))
+	}
 	request, moved, err := v.readRequest()
 	if err != nil {
 		return err
 	}
-	if request.Fresh = !mayBeStale; l.until != wire.Forever {
-		request.Enough = l.until
+	request.Fresh, l.start, l.move = !mayBeStale, dateLineOf(request), moved
+	if err = v.refusePatterns(request.Streams); err == nil && last != nil {
+		l.until, err = v.startAtLast(request, moved, l.until, *last)
+		request.SkipDeleted = true
 	}
-	l.start, l.move = dateLineOf(request), moved
-	if err := v.refusePatterns(request.Streams); err != nil {
+	if err != nil {
 		return err
 	}
-	unused := *l
-	err = l.fill(*request)
-	if err == nil && wait > 0 && l.left == unused.left && l.next < l.until {
-		if request.Origin == wire.FromEnd {
-			request.Origin, request.From = wire.FromIndex, uint64(l.next)
-		}
-		v.awaitEntry(*request, l.next, wait)
-		*l, v.unsentType = unused, ""
-		err = l.fill(*request)
+	if isBackward {
+		err = l.fillBackward(request)
+	} else {
+		err = l.fillWithin(request, wait)
 	}
 	switch {
 	case err != nil && err != errEnough && (!l.begun || v.unsentType != ""):
@@ -181,6 +181,24 @@ func (v *visit) read() error {
 	}
 	l.finish()
 	return nil
+}
+
+// fillWithin waits for so long if there is no entry to give.
+func (l *listing) fillWithin(request *wire.ReadRequest, wait time.Duration) error {
+	if l.until != wire.Forever {
+		request.Enough = l.until
+	}
+	unused := *l
+	err := l.fill(*request)
+	if err == nil && wait > 0 && l.left == unused.left && l.next < l.until {
+		if request.Origin == wire.FromEnd {
+			request.Origin, request.From = wire.FromIndex, uint64(l.next)
+		}
+		l.awaitEntry(*request, l.next, wait)
+		*l, l.unsentType = unused, ""
+		err = l.fill(*request)
+	}
+	return err
 }
 
 func asWait(text string) (time.Duration, error) {
@@ -262,15 +280,18 @@ func (l *listing) finish() {
 	l.push(&l.part)
 }
 
-func (l *listing) add(entries *wire.Entries) error {
+func (l *listing) beginAt(end wire.Index) {
 	if !l.begun && l.answerType != typeJSON {
 		l.unsentType = l.answerType + "; charset=utf-8"
 	} else if !l.begun {
 		l.unsentType = typeJSON
 		fmt.Fprintf(&l.part, `{"cluster":"%v","entries":[`+"\n", l.statedText)
 	}
-	l.begun, l.end = true, entries.Until
-	if l.request.Method == http.MethodHead {
+	l.begun, l.end = true, end
+}
+
+func (l *listing) add(entries *wire.Entries) error {
+	if l.beginAt(entries.Until); l.request.Method == http.MethodHead {
 		return errEnough
 	}
 	l.next = max(entries.From, min(entries.Next, l.until))
@@ -282,27 +303,31 @@ func (l *listing) add(entries *wire.Entries) error {
 			l.next = min(l.next, entry.index)
 			return errEnough
 		}
-		l.left--
-		if l.room -= min(l.room, uint64(entry.Size())); l.room == 0 {
-			l.left = 0
-		}
-		if l.answerType == typeText {
-			l.part.Write(entry.Value)
-			l.part.WriteByte('\n')
-			return l.pushIfFull(&l.part)
-		}
-		l.part.WriteString(l.separator)
-		if l.answerType == typeJSON {
-			l.separator = ","
-		}
-		if err := l.writeEntry(&l.part, entry); err != nil {
-			return err
-		}
-		return l.pushIfFull(&l.part)
+		return l.put(entry)
 	})
 	l.removed.span(slices.Concat(entries.Before.Within(0, l.until), entries.Removed.Within(0, l.next)))
 	if err == nil && (l.left == 0 && l.start.isPassed() || entries.Next >= l.until) {
 		return errEnough
 	}
 	return err
+}
+
+func (l *listing) put(entry *rawEntry) error {
+	l.left--
+	if l.room -= min(l.room, uint64(entry.Size())); l.room == 0 {
+		l.left = 0
+	}
+	if l.answerType == typeText {
+		l.part.Write(entry.Value)
+		l.part.WriteByte('\n')
+		return l.pushIfFull(&l.part)
+	}
+	l.part.WriteString(l.separator)
+	if l.answerType == typeJSON {
+		l.separator = ","
+	}
+	if err := l.writeEntry(&l.part, entry); err != nil {
+		return err
+	}
+	return l.pushIfFull(&l.part)
 }
