@@ -12,7 +12,6 @@ import (
 )
 
 func TestEachDoorReadsBackward(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t)
 	a, node, log := c.api(), c.roles()[1], c.client(client.Config{})
 	a.call(node, "GET /v1/read?backward=true&linearizable=true", "").is(200, `"next":0,"end":0`)
@@ -65,7 +64,6 @@ func TestEachDoorReadsBackward(t *testing.T) {
 }
 
 func TestTopicsAndTheirKeysByHTTPAndGo(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t)
 	a, node, log := c.api(), c.roles()[1], c.client(client.Config{})
 	a.call(node, "GET /v1/topics/where", "").is(404, "no_topic")
@@ -105,7 +103,6 @@ func TestTopicsAndTheirKeysByHTTPAndGo(t *testing.T) {
 }
 
 func TestAReceiptGivesEachStreamsNextOffset(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t)
 	a, node, log := c.api(), c.roles()[1], c.client(client.Config{})
 	a.call(node, "POST /v1/append/b?lines=true&next_offsets=true", "1\n2\n").is(200, `"next_offsets":{"b":2}`)

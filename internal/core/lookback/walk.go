@@ -154,8 +154,9 @@ func (w *Walk) End(isGone bool) bool {
 }
 
 func (w *Walk) resize(page *Page) {
-	growth := min(float64(w.pageBytes)/float64(max(page.Bytes, 1)), mostGrowth)
-	w.span = wire.Index(min(max(float64(page.Until-page.From)*growth, 1), float64(page.Until)))
+	const whole = 64 // Indexes have 52 bits, so there is room for a fraction.
+	growth := min(whole*w.pageBytes/max(page.Bytes, 1), whole*mostGrowth)
+	w.span = max((page.Until-page.From)*wire.Index(growth)/whole, 1)
 	if page.Bytes > 0 {
 		w.pageBytes = min(4*w.pageBytes, MostPageBytes/2)
 	}

@@ -206,7 +206,7 @@ func (v *visit) save(request *appendRequest) error {
 	}
 	reply := receipt{Outcome: saved, Index: result.Index, Offset: result.Offset, Stream: result.Stream, Repeat: result.Repeat}
 	if v.wantsOffsets {
-		v.addNextOffsets(&reply, message, result)
+		searcher{v}.addNextOffsets(&reply, message, result)
 	}
 	return v.reply(reply)
 }

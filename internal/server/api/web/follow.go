@@ -38,7 +38,7 @@ func (v *visit) follow() error {
 	last := optional(v, "last", asNumber)
 	request, moved, err := v.readRequest()
 	if err == nil && last != nil && v.request.Header.Get(lastEventHeader) == "" {
-		_, err = v.startAtLast(request, moved, wire.Forever, *last)
+		_, err = searcher{v}.startAtLast(request, moved, wire.Forever, *last)
 		request.SkipDeleted = true
 	}
 	if err != nil {

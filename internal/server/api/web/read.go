@@ -161,7 +161,7 @@ func (v *visit) read() error {
 	}
 	request.Fresh, l.start, l.move = !mayBeStale, dateLineOf(request), moved
 	if err = v.refusePatterns(request.Streams); err == nil && last != nil {
-		l.until, err = v.startAtLast(request, moved, l.until, *last)
+		l.until, err = searcher{v}.startAtLast(request, moved, l.until, *last)
 		request.SkipDeleted = true
 	}
 	if err != nil {
