@@ -40,6 +40,7 @@ client-tools:
 		'haproxy -v || /usr/sbin/haproxy -v' haproxy
 	test/kafka/clients/install
 	test/languages/install
+	test/languages/generated/install
 
 browser-tools:
 	@test/need 'command -v chromium || command -v chromium-browser || command -v google-chrome || \

@@ -11,7 +11,6 @@ paths and figures are those of their day. [docs/](../docs) describes the present
 | [The recovery protocol](decisions/recovery/recovery-protocol.md) | A disk may have forgotten what it promised, so a replica counts only once its present run has been admitted through the log. |
 | [Strict by default](decisions/recovery/strict-by-default.md) | When reboots leave no majority that can prove that it is current, the cluster waits and does not bet. |
 | [A resume beside a damaged write](bugs/consensus/N62-a-resume-beside-a-damaged-write.md) | One write on three of five disks cannot survive damage and a `resume`, so an acknowledgement needs a second write that follows the frame's. |
-| [One sync for a commit](decisions/writes/one-sync-commits.md) | A frame commits once every voter has written it, or a majority has also raised its anchor, so a slow voter costs one more sync. |
 | [One-sync commits](decisions/writes/one-sync-commits.md) | A frame commits once every voter has written it, or a majority has followed that with one small write, so seals leave an append's path. |
 | [The memory mark](decisions/recovery/memory-mark.md) | A record on tmpfs proves that a machine has not rebooted, so a process that merely restarts counts at once. |
 | [Bundles](decisions/writes/bundles.md) | Appends are queued, decided and answered in bundles, so that the serial stage does little for each. |

@@ -41,7 +41,9 @@ func TestEachDoorReadsBackward(t *testing.T) {
 	}
 	a.call(node, "GET /v1/read?backward=true&stream=a&limit=2", "").is(200, `"next":40004,"end":40008,"removed":{"from":40005,"until":40006}`)
 	a.call(node, "GET /v1/read?backward=true&stream=a&until=40004", "").is(200, `"value":"a3"`, `"next":0,`)
-	a.call(node, "GET /v1/follow?last=1&stream=a&to_end=true", "").is(200, `"value":"a6"`)
+	if events := slices.Collect(a.events(patient(t), node, "last=1&stream=a&to_end=true", "")); len(events) != 3 || !strings.Contains(events[1].data, "a6") {
+		t.Errorf("following from the last entry gave %v", events)
+	}
 	for _, query := range []string{"backward=true&last=1", "backward=true&from_offset=1&stream=a", "last=1&from=0", "last=-1"} {
 		a.call(node, "GET /v1/read?"+query, "").is(400)
 	}

@@ -694,7 +694,6 @@ components:
         It names a stream, or a topic and perhaps a partition. A key or value is given as text, or as any other JSON, which is saved
         as its text without white space, or in base64, or not at all, which means null.
       additionalProperties: false
-      oneOf: [required: [stream], required: [topic]]
       properties:
         stream: &name {type: string, minLength: 1, maxLength: 255}
         topic: *name
