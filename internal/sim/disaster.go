@@ -332,6 +332,10 @@ func (re *rehearsals) compareServed(batches []wire.Delivery, stream string, olde
 		index, offset := want.Index, want.Batch.Offset()
 		switch {
 		case index < oldest || wrong != nil || stream != "" && want.Stream != stream:
+		case want.IsAudit() && stream == "":
+			if whole[index] != nil {
+				wrong = fmt.Errorf("shows the audit trail at index %d", index)
+			}
 		case ledger.IsTrimmable(want.Stream):
 			_ = want.Batch.Records(func(record wire.Record) { // It was parsed as it committed.
 				mayLack, mustLack := re.ledger.Cleaning.RescuedFate(want.Stream, offset, owed)

@@ -9,6 +9,7 @@ import (
 	"tideline/internal/check/audit"
 	"tideline/internal/check/audit/opinion"
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/kafka"
 	"tideline/internal/sim/ledger"
@@ -117,7 +118,7 @@ func (w *world) audit() {
 	w.workers.Audit()
 	w.transactions.Audit()
 	isForeign := func(stream string) bool {
-		return kafka.Writes(stream) || kafka.Transacts(stream) || traffic.IsOfTopic(stream) || ledger.IsTrimmable(stream) || stream == traffic.WorkedStream
+		return stream == wire.AuditStream || kafka.Writes(stream) || kafka.Transacts(stream) || traffic.IsOfTopic(stream) || ledger.IsTrimmable(stream) || stream == traffic.WorkedStream
 	}
 	checker := audit.NewChecker(audit.Scope{Foreign: isForeign}, history)
 	w.ledger.Entries(checker.Next)

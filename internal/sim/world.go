@@ -108,7 +108,7 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 		Watcher: w, Seed: p.Seed, Speeds: p.Speeds,
 	}
 	w.founders = firstMachines(p.Replicas)
-	rules := ledger.Rules{Founders: w.founders, StrictRecovery: p.Replica.StrictRecovery, DeleteOld: p.Replica.DeleteOld}
+	rules := ledger.Rules{Founders: w.founders, StrictRecovery: p.Replica.StrictRecovery, DeleteOld: p.Replica.DeleteOld, HasUsers: p.Admins}
 	rules.RetainBytes, rules.ArchiveBytes, rules.ArchiveAge = p.Replica.RetainBytes, p.Replica.ArchiveBytes, p.Replica.ArchiveAge
 	if p.Keeper != 0 {
 		rules.Keepers = place.SetOf(wire.NodeID(p.Keeper))

@@ -1920,3 +1920,15 @@ Not yet checked by anyone else.
 | The simulator's rehearsals | Half of those that damage the log also wipe the floor records. No power cut may put an intact disk in doubt. | Stricter. |
 | The check that a file of rows is on a majority | A disk that a revert or a twin replaced counts for the files that it had synced, byte for byte. | **Looser,** as it [asked the impossible](../bugs/testing/revert-2-rows-on-a-replaced-disk.md). Any other fault on a disk already counted it for every file. |
 | `TestAFetchHasNoBytesOfATrimmedEntry` | It sends the newest Fetch, which now gives the topic's ID. |
+
+## The audit trail takes indexes
+
+With security, each change of users or topics now adds an entry, which no read of the whole log is given. Not yet checked by anyone else.
+
+| test | change | why |
+| --- | --- | --- |
+| The judge in test/promises | It reads the trail by name, and puts its events in their places in the final log. | As strict. Every index must still be filled, and a read of the whole log that is given an event fails. |
+| The simulator's readers and restores | A read of the whole log is held to every index but the ledger's own events, and fails if it is sent one. | As strict. |
+| `awaitEntries` and `TestWhatARelayHasIsNotGivenUpThoughItIsNotAsked` in test/security | They add the trail's length to the count that they wait for. | As strict. The count is still exact. |
+| `TestAReaderNoticesThatItsRelayForgesEntries` | Its forger tells the two entries by their offsets, and not their indexes. | The same forgery. |
+| The lint of purity | `base/jsonline` is called and not checked, as `base/compression` is. | It wraps `encoding/json`, and the formatting of a given time. |

@@ -30,6 +30,7 @@ type History struct {
 	Terms   []Term
 	Probes  []Probe
 	Final   []Seen
+	Trail   []Event           // The audit trail, which has the indexes that Final lacks.
 	NoFinal bool              // No replica would give the final log.
 	Steady  map[string]string // The writers that P5 covers, with the narrowing that admits their pauses, if any.
 	Faults  map[string]int
@@ -106,6 +107,9 @@ type Seen struct {
 	Stream        int8
 	Bad           bool // Its bytes are not what any writer makes.
 }
+
+// Event is where an entry of the audit trail is, and its time.
+type Event struct{ Index, Time int64 }
 
 type Read struct {
 	Who, Door    string

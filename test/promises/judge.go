@@ -107,7 +107,7 @@ func (j *judge) hold(promise string, held bool, format string, args ...any) bool
 }
 
 func judgeOf(h *History) *Verdict {
-	j := &judge{History: h, log: h.Final, Verdict: &Verdict{
+	j := &judge{History: h, log: withTrail(h), Verdict: &Verdict{
 		Round: h.Round, Seed: h.Seed, Faults: h.Faults, Checks: map[string]int{}, Counts: map[string]int{}, Pauses: map[string]float64{},
 	}}
 	j.tally()
@@ -151,6 +151,18 @@ func judgeOf(h *History) *Verdict {
 	return j.Verdict
 }
 
+// trailStream marks an event's place in the judge's log. No read that is judged may be given one.
+const trailStream = -2
+
+// withTrail is the final log, with the audit trail's events in their places. Each has its number as its offset.
+func withTrail(h *History) []Seen {
+	log := slices.Clone(h.Final)
+	for i, event := range h.Trail {
+		log = slices.Insert(log, min(int(event.Index), len(log)), Seen{Index: int32(event.Index), Offset: int32(i), Append: -1, Stream: trailStream, Bad: true})
+	}
+	return log
+}
+
 func (j *judge) tally() {
 	for _, a := range j.Appends {
 		for _, c := range a.Calls {
@@ -176,6 +188,15 @@ func (j *judge) lengthBefore(stream string, index int) int64 {
 func (j *judge) finalLog() {
 	j.place, j.byStream, j.times = slices.Repeat([]int{-1}, len(j.Appends)), map[string][]int{}, map[string][]int64{}
 	for i, s := range j.log {
+		if s.Stream == trailStream {
+			j.hold("P11", int(s.Index) == i, "entry %d is an event with index %d", i, s.Index)
+			latest := j.Trail[s.Offset].Time
+			if n := len(j.times[""]); n > 0 {
+				latest = max(latest, j.times[""][n-1])
+			}
+			j.times[""] = append(j.times[""], latest)
+			continue
+		}
 		sent := !s.Bad && int(s.Append) < len(j.Appends) && int(s.Part) < len(j.Appends[s.Append].Streams) &&
 			j.Appends[s.Append].Streams[s.Part] == allStreams[s.Stream]
 		if !j.hold("P11", sent, "nobody sent entry %d: %+v", i, s) {
@@ -379,6 +400,9 @@ func (j *judge) indexOf(s Seen) int {
 // next is the first index from i on that is in one of the streams, or the log's length.
 func (j *judge) next(streams []string, i int) int {
 	if streams == nil {
+		for i < len(j.log) && j.log[i].Stream == trailStream {
+			i++
+		}
 		return min(i, len(j.log))
 	}
 	first := len(j.log)

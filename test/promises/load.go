@@ -569,6 +569,11 @@ func (l *load) conclude() {
 	ctx, cancel = context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 	final := l.readNative(ctx, log, &Read{Who: "final", Start: "index", Linearizable: true}, nil)
+	for entry, err := range log.Read(ctx, client.Query{Streams: []string{"__tideline_audit"}, Linearizable: true}) {
+		if err == nil { // Any that is missed leaves a hole, which breaks P11.
+			l.Trail = append(l.Trail, Event{int64(entry.Index), entry.Time.UnixMilli()})
+		}
+	}
 	if l.Final, l.NoFinal = final.Entries, !final.Whole; l.Fork == "" && final.Whole {
 		out, code := l.command(time.Minute, "", "verify", "--addr", l.addr())
 		l.probe("P32", code == 0, "verify exited with %d: %s", code, out)

@@ -36,7 +36,7 @@ func (c *cluster) awaitEntries(node *local.Node, count int) {
 	c.t.Helper()
 	c.eventually(fmt.Sprintf("%v has %d entries", node, count), func() bool {
 		status, err := node.Status(c.ctx)
-		return err == nil && int(status.Entries) == count
+		return err == nil && int(status.Entries) == count+c.eventCount()
 	})
 }
 

@@ -85,7 +85,7 @@ func refuseToGiveUp(t *testing.T, relayHasGap bool) {
 	}
 	c.eventually("the relay is whole", func() bool {
 		status, err := relay.Status(c.ctx)
-		return err == nil && status.Entries == entries && status.MissingBytes == 0
+		return err == nil && int(status.Entries) == entries+c.eventCount() && status.MissingBytes == 0
 	})
 	for _, node := range c.Nodes() {
 		c.eventually("a segment is dropped", func() bool {

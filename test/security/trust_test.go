@@ -225,11 +225,11 @@ func TestAReaderNoticesThatItsRelayForgesEntries(t *testing.T) {
 	forge := func(delivery wire.Delivery) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if len(batches) == int(delivery.Index) {
+		if offset := delivery.Batch.Offset(); len(batches) == int(offset) {
 			batches = append(batches, slices.Clone(delivery.Batch))
 		} else if len(batches) == 2 {
 			const offsetBytes = 8
-			copy(delivery.Batch[offsetBytes:], batches[1-delivery.Index][offsetBytes:])
+			copy(delivery.Batch[offsetBytes:], batches[1-offset][offsetBytes:])
 		}
 	}
 	thief := c.listenAs(relay, func(reader net.Conn) {

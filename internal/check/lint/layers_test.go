@@ -17,7 +17,7 @@ var layers = [][]string{
 	{"core/base"},
 	{"core/wire", "core/raft/health", "core/write/flow"}, // So health cannot see a term, a vote or a log.
 	{"core/storage/index", "core/storage/hashtree", "core/storage/outlook", "core/access", "core/topicconfig", "core/erasure", "core/lookback", "core/caller", "core/relay", "core/strain"},
-	{"core/storage/packs", "core/storage/rowfile"},
+	{"core/storage/packs", "core/trail", "core/storage/rowfile"},
 	{"core/state/table", "core/state/quota", "core/state/logclock", "core/state/removals", "core/state/segments"},
 	{"core/state/parts", "core/state/spending"},
 	{"core/state/clients", "core/state/cursors", "core/state/topics"},

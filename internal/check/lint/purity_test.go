@@ -25,9 +25,10 @@ var pureImports = []string{
 
 // pureFromOutside are the packages that pure code calls and that are not checked. The first is a function of its arguments,
 // around libraries that pool their buffers. The second has no effect that a program can see. The third keys a hash at
-// random, as a Go map does, and gives no way to see the order that results.
+// random, as a Go map does, and gives no way to see the order that results. The fourth is like the first.
 var pureFromOutside = []string{
 	"tideline/internal/core/base/compression", "tideline/internal/core/base/prefetch", "tideline/internal/core/base/slotindex",
+	"tideline/internal/core/base/jsonline",
 }
 
 // mayUseFloats only converts whole numbers for Kafka's protocol, which every processor does alike. The other rules hold there.

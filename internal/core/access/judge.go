@@ -60,7 +60,7 @@ func (r *Rights) lacksToRead(request *wire.ReadRequest) string {
 		return fmt.Sprintf("read every stream that begins with %.255q", prefix)
 	}
 	for _, stream := range request.Streams {
-		if !r.Read.Cover(stream) {
+		if !r.Reads(stream) {
 			return fmt.Sprintf("read stream %.255q", stream)
 		}
 	}
@@ -87,7 +87,7 @@ func (r *Rights) lacksToWrite(user string, write wire.Write) string {
 		return lacksToUse(user, request.Client)
 	case *wire.TopicRequest:
 		// An erasure has the whole log copied.
-		if (request.Action == wire.EraseStream || request.ChangesDefaults()) && !r.Admin.CoverEverything() {
+		if (request.Action == wire.EraseStream || request.ChangesDefaults() || request.Name == wire.AuditStream) && !r.Admin.CoverEverything() {
 			return "administer the cluster"
 		}
 		// An append makes a stream, so it is no more to make the topic that shows it.
@@ -129,7 +129,7 @@ func (r *Rights) lacksToWrite(user string, write wire.Write) string {
 
 func (r *Rights) lacksToAppend(user string, request *wire.AppendRequest) string {
 	for _, part := range request.Batches {
-		if !r.Append.Cover(part.Stream) {
+		if !r.Append.Cover(part.Stream) || part.Stream == wire.AuditStream {
 			return fmt.Sprintf("append to stream %.255q", part.Stream)
 		}
 	}

@@ -115,7 +115,18 @@ func (r *Rights) Check() error {
 
 // sees reports whether the user may know that a stream exists and where it ends, which any right to it allows.
 func (r *Rights) sees(stream string) bool {
+	if stream == wire.AuditStream {
+		return r.Admin.CoverEverything()
+	}
 	return r.Read.Cover(stream) || r.Append.Cover(stream) || r.Admin.Cover(stream)
+}
+
+// Reads reports whether the user may read a stream. The audit trail is for the cluster's admins, whatever their right to read.
+func (r *Rights) Reads(stream string) bool {
+	if stream == wire.AuditStream {
+		return r.Admin.CoverEverything()
+	}
+	return r.Read.Cover(stream)
 }
 
 // Visible is the prefixes under which are all the streams that the user may know of, or nil for all. Censor hides any others there.
@@ -135,7 +146,7 @@ func (r *Rights) Visible() []string {
 
 // firstSeenFrom is the first name, from this one on, that the user may know of, or "" if there is none.
 func (r *Rights) firstSeenFrom(from string) string {
-	if from == "" || r.sees(from) {
+	if from == "" || r.sees(from) || from == wire.AuditStream { // A listing that goes on from that name is censored like any.
 		return from
 	}
 	var names []string

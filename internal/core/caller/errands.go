@@ -60,6 +60,8 @@ func (c *Caller) copyErrand(call *Call) wire.Write {
 		return new(*request)
 	case *wire.GiveUpRequest:
 		return new(*request)
+	case *wire.AuditRequest: // Only in the simulator, where a client plays a node's doors.
+		return new(*request)
 	case *wire.MemberRequest:
 		if call.write.number == 0 {
 			call.write.number = c.random.Uint64() | 1

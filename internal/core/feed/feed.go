@@ -338,9 +338,10 @@ func (f *Feed) send(r *read, entries wire.Entries) {
 	if r.stripe { // Or its client would go through a leap stripe by stripe.
 		entries.Next = f.state.Rescues.Skip(entries.Next)
 	}
-	r.applyFilter(&entries)
+	hasNews := r.applyFilter(&entries)
 	gone := f.withholdRemoved(r, &entries)
-	if entries.Size() > 0 || len(entries.Removed) > 0 || !r.started && gone == nil || entries.Done() || gone == nil && r.owesProgress(f.now, entries.Next) {
+	hasNews = gone == nil && (hasNews || !r.started)
+	if entries.Size() > 0 || len(entries.Removed) > 0 || hasNews || entries.Done() || gone == nil && r.owesProgress(f.now, entries.Next) {
 		if r.started {
 			entries.From, entries.Before = r.told, nil
 		} else {

@@ -13,10 +13,18 @@ import (
 //
 // A read of a prefix goes through the whole log, and so costs the replica what a read of that does, less the sending. To merge
 // the indexes of its streams would cost more once there are thousands, and they would have to be found among millions.
-func (r *read) applyFilter(entries *wire.Entries) {
-	if r.filter != (wire.Filter{}) && r.wholeLog {
-		entries.Lend(slices.DeleteFunc(entries.Lent(), func(delivery wire.Delivery) bool { return !r.filter.Takes(delivery.Stream) }))
+//
+// It reports whether a read of everything has passed some of the audit trail. That is told at once, since it expects no gap at the end.
+func (r *read) applyFilter(entries *wire.Entries) (hasPassedTrail bool) {
+	if !r.wholeLog {
+		return false
 	}
+	if r.filter != (wire.Filter{}) {
+		entries.Lend(slices.DeleteFunc(entries.Lent(), func(delivery wire.Delivery) bool { return !r.filter.TakesUnnamed(delivery.Stream) }))
+	} else if hasPassedTrail = slices.ContainsFunc(entries.Lent(), wire.Delivery.IsAudit); hasPassedTrail {
+		entries.Lend(slices.DeleteFunc(slices.Clone(entries.Lent()), wire.Delivery.IsAudit))
+	}
+	return hasPassedTrail
 }
 
 // ignores reports whether a stream that the read has subscribed to is of another shard.

@@ -74,7 +74,7 @@ func (q *inquiry) takePage(page *streams.Page) {
 		q.nextName = page.Streams[stepStreams].Name
 	}
 	for _, listed := range page.Streams[:min(len(page.Streams), stepStreams)] {
-		if q.read.filter.Takes(listed.Name) {
+		if q.read.filter.TakesUnnamed(listed.Name) {
 			q.page = append(q.page, listed.Name)
 		}
 	}

@@ -160,7 +160,13 @@ func (l *leader) changeFor(call uint64, next wire.Membership, why string) error 
 	assert.That(max(len(seats)-len(l.log.seats), len(l.log.seats)-len(seats)) <= 1, "a change adds or removes at most one seat")
 	l.rollCalls = nil
 	l.board.Info(notice.MembershipChanged, "%s; the voters are now %v", why, next.Voters())
-	l.Propose([]wire.Command{&next}, 0)
+	commands, entries := []wire.Command{&next}, 0
+	if l.EventsOfChange != nil {
+		if events := l.EventsOfChange(&next); events != nil {
+			commands, entries = append(commands, events), events.Batches[0].Batch.Count()
+		}
+	}
+	l.Propose(commands, entries)
 	l.reviseMembers()
 	return nil
 }

@@ -91,6 +91,8 @@ type Conditions struct {
 // It holds the state of the Raft paper. Each other concern is a part with state of its own, and a pointer back to the node.
 type Node struct {
 	Conditions Conditions
+	// EventsOfChange, while it is set, gives what must be in the frame of a change of members, or nil.
+	EventsOfChange func(next *wire.Membership) *wire.Append
 
 	config  Config
 	storage Storage

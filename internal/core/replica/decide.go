@@ -42,7 +42,7 @@ func (r *router) decideAppends(open *round, appends stretch, hasRoom, beyondShar
 func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, frameBytes int) {
 	// Groups and removals have a share of their own. What else has a claim is not held to any.
 	if !hasRoom || beyondShare {
-		hasRoom = !(beyondShare && spenderOf(&w).Groups) && reserveAdmits(r, claimOf(r, w.whole(0)), slotFor(&w, frameBytes))
+		hasRoom = !(beyondShare && spenderOf(&w).Groups) && reserveAdmits(r, claimOf(r, w.whole(0)), slotFor(r, &w, frameBytes))
 	}
 	if !r.passes(&w, hasRoom) {
 		return
@@ -63,7 +63,9 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 	case *wire.UsersRequest:
 		decision = decideUsers(r, request, hasRoom)
 	case *wire.MemberRequest:
-		decision = r.changeMembers(request)
+		decision = r.recorder.changeMembersOnRecord(open, &w, request)
+	case *wire.AuditRequest:
+		decision = r.recorder.decideRejections(request, hasRoom)
 	case *wire.FinalizeRequest:
 		decision = r.formats.finalize(request.Format)
 	case *wire.GiveUpRequest:
@@ -83,6 +85,7 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 	r.writes.planner.Tickets().Overtaking().Record(write, &decision, r.node.Log().Last(), hasRoom)
 	if r.mustHold(w, &decision, beyondShare) {
 		open.add(w, &decision)
+		r.recorder.recordChange(open, &w, decision.Command)
 	}
 }
 

@@ -21,7 +21,9 @@ type formats struct {
 	current wire.Format
 	// finalizedIn is the last term in which this leader has decided to raise that.
 	finalizedIn wire.Term
-	warnAt      time.Duration
+	// planned is the format at the end of all that this leader has planned.
+	planned wire.Format
+	warnAt  time.Duration
 
 	releasesAt time.Duration // See releaseChores.
 }
@@ -113,7 +115,7 @@ func (f *formats) finalize(format wire.Format) state.Decision {
 	case !f.store.HasRoom(f.node.Log().Last().End):
 		return state.RefuseFull()
 	}
-	f.finalizedIn = f.node.Term()
+	f.finalizedIn, f.planned = f.node.Term(), format
 	return state.Decision{Command: &wire.SetFormat{Format: format}}
 }
 

@@ -55,7 +55,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	r := &Replica{parts: parts{config: config, state: state.New(wire.Membership{})}, sessions: make(map[Connection]*session)}
 	r.exposures.bySession = make(map[Connection]*fences.Exposure)
 	r.router, r.diskShare, r.users = router{parts: &r.parts, owner: r}, diskShare{parts: &r.parts}, newUserFeed(&r.parts)
-	r.formats.parts = &r.parts
+	r.formats.parts, r.router.recorder.router = &r.parts, &r.router
 	if config.Cluster.IsRehearsal() {
 		r.jobs.ConfineTo(config.Cluster)
 	}

@@ -8,6 +8,7 @@ type router struct {
 	owner routerOwner
 
 	writes    writes
+	recorder  recorder
 	drafter   drafter
 	sealer    wire.Sealer
 	proxying  proxying

@@ -20,6 +20,7 @@ type session struct {
 
 	reader    *feed.Reader
 	admission wire.Admission
+	source    wire.Source
 	openedAt  time.Duration
 	// logAge is in minutes, as of then. See wire.RetryHints.ConnectedAt.
 	logAge wire.Sequence
@@ -174,7 +175,7 @@ func (r *Replica) greet(connection Connection, message wire.Message) {
 			"either the address is wrong, or the log was restored and entries may have been lost", hello.Cluster, r.config.Cluster))
 	default:
 		s := r.sessions[connection]
-		s.reader.User, s.admission = hello.User(), hello.Admission()
+		s.reader.User, s.admission, s.source = hello.User(), hello.Admission(), hello.Source()
 		r.welcome(connection)
 	}
 }

@@ -71,6 +71,9 @@ func (r *router) takeWrite(s *session, w stretch) {
 	} else if change, isTopic := whole.(*wire.TopicRequest); isTopic && !change.Ticket.Shared {
 		r.exposures.add(w.origin().connection, change)
 	}
+	if whole != nil {
+		r.recorder.noteSource(s, whole)
+	}
 	r.admit(w, r.now-s.openedAt <= youngConnection)
 }
 
@@ -82,8 +85,10 @@ func (r *router) admit(w stretch, isYoung bool) {
 	// Another replica has looked for a retry itself. A relay is not told how slow the disks are, and as a gateway has no state.
 	mayBeRetry := w.isLocal() || w.via.Node.IsRelay() && r.proxying.CommitsOutlastIt()
 	switch {
-	case w.size > maxWriteBytes:
+	case w.size+r.recorder.trailBytes(&w) > maxWriteBytes:
 		r.answer(w, wire.Result{Code: wire.TooLarge, Detail: "the request is larger than any that can be saved"})
+	case w.via.Node.IsRelay() && !r.recorder.vetRelayed(&w):
+		r.answer(w, wire.Result{Code: wire.Busy, Detail: "relays are reporting too many rejections"})
 	case !mayBeRetry || !r.takeRetry(w, isYoung):
 		r.writes.queue.push(w)
 	}
@@ -109,6 +114,7 @@ func (r *router) advanceWrites() {
 		r.owner.applyAll()
 		limits := r.config.Limits
 		w.users.roll = access.NewRoll(r.state.Users, r.config.FirstUsers)
+		r.formats.planned = r.state.Format()
 		w.arrived = r.node.Log().Commit().End
 		w.window = flow.NewWindow(limits.UsualFlightBytes, limits.UncommittedBytes)
 		w.term, w.planner = r.node.Term(), state.NewPlanner(r.state, r.node.Term(), state.PlanLimits{
@@ -116,6 +122,7 @@ func (r *router) advanceWrites() {
 			ClientIdleMillis: r.config.Timing.ClientIdle.Milliseconds(), Quotas: r.config.Quotas, WideBatches: limits.WideBatches,
 			WholeTxnBytes: limits.WholeTxnBytes, GenerationBytes: limits.GenerationBytes, RowFileBytes: limits.RowFileBytes,
 			ShelfBytes: limits.ShelfBytes, DeleteOld: r.config.DeleteOld, LeastAgeMillis: r.keeper.LeastAge().Milliseconds(),
+			KeepsTrail: r.users.isSecure(),
 		}, &r.board)
 	}
 	w.offload.Advance(r.now, r.node.Log().Commit().End, w.planner != nil)

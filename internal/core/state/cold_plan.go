@@ -10,6 +10,7 @@ import (
 	"tideline/internal/core/state/streams"
 	"tideline/internal/core/state/table"
 	"tideline/internal/core/storage/index"
+	"tideline/internal/core/trail"
 	"tideline/internal/core/wire"
 )
 
@@ -90,7 +91,9 @@ func (c ColdPlan) Sift(bundle *wire.AppendBundle, at int, hasRoom bool, unknown 
 			worst = max(worst, c.shelf.ObstacleToTxn(whole.Rider.Txn.Name, whole.Owner, hasRoom, unknown))
 		}
 	default:
-		c.eachName(whole, check)
+		if c.eachName(whole, check); c.limits.KeepsTrail && trail.Concerns(whole) {
+			worst = max(worst, obstacleToTrail(c, unknown))
+		}
 	}
 	return max(worst, c.shelf.ObstacleToClient(client, hasRoom, unknown))
 }

@@ -184,7 +184,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 	case *wire.ShelveRows:
 		s.Shelf.Shelve(command)
 	case *wire.TurnRows:
-		s.Streams.Turn(command)
+		s.Streams.Turn(command, s.Format())
 	case *wire.ExpireStreams:
 		s.expireStreams(command)
 	case *wire.AdoptRows:

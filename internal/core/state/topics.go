@@ -89,6 +89,9 @@ func (p *Planner) topicOfRow(name string, topic wire.Topic) wire.Topic {
 
 // Topic decides a request about a topic.
 func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
+	if refusal := refuseTouchingTrail(request); refusal != nil {
+		return Decision{Result: *refusal}
+	}
 	if request.Action == wire.EraseStream {
 		return planErasure(p, request, hasRoom)
 	}

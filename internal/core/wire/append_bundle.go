@@ -235,10 +235,7 @@ func (b *AppendBundle) Fields(c *Codec) {
 	}
 	Each(c, &b.whole, func(c *Codec, write *Write) {
 		c.Require(len(b.whole) <= min(b.rows.Len(), MaxBundledWrites) && (!c.decoding || c.at <= MaxBundleBytes))
-		tagged(c, write, Write.messageTag, func(tag uint8) Write {
-			request, _ := freshMessage(tag).(Write)
-			return request
-		})
+		codeBundledWrite(c, write)
 	})
 	if c.decoding {
 		c.Require(!c.failed && b.findStarts())

@@ -18,6 +18,12 @@ func (f *Filter) Takes(stream string) bool {
 	return strings.HasPrefix(stream, f.Prefix) && (f.Shards == 0 || ShardOf(stream, int(f.Shards)) == int(f.Shard))
 }
 
+// TakesUnnamed is Takes for a read that names no stream. None is sent the audit trail, whoever its user is.
+func (f *Filter) TakesUnnamed(stream string) bool { return stream != AuditStream && f.Takes(stream) }
+
+// IsAudit reports whether a batch is of the audit trail.
+func (d Delivery) IsAudit() bool { return d.Stream == AuditStream }
+
 // ShardOf is the shard that has a stream. Groups' stored positions depend on it, so it can never change.
 // A topic's partitions go to consecutive shards, which spreads them evenly.
 func ShardOf(stream string, shards int) int {

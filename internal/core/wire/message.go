@@ -138,10 +138,18 @@ func freshMessage(tag uint8) Message {
 		return new(Seeking)
 	case tagArriving:
 		return new(Arriving)
+	}
+	return freshSecurityMessage(tag)
+}
+
+func freshSecurityMessage(tag uint8) Message {
+	switch tag {
 	case tagTokenLogin:
 		return new(TokenLogin)
 	case tagLogin:
 		return new(Login)
+	case tagAuditRequest:
+		return new(AuditRequest)
 	}
 	return nil
 }

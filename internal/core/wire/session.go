@@ -45,7 +45,14 @@ type Hello struct {
 
 	user      string
 	admission Admission
+	source    Source
 }
+
+// SetSource is how a session tells the replica where the client is. That is never sent.
+func (h *Hello) SetSource(source Source) { h.source = source }
+
+// Source is what SetSource was given.
+func (h *Hello) Source() Source { return h.source }
 
 // SetAdmission is how a session tells the replica by which account it judges the client. That is never sent.
 func (h *Hello) SetAdmission(admission Admission) { h.admission = admission }

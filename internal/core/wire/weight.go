@@ -43,6 +43,8 @@ func Weight(request Write) int {
 		size += request.Size() + rowWork*(1+len(request.Streams))/2
 	case *UsersRequest:
 		size += 2 * request.Change.Size() // The leader adds the keys that it leaves out.
+	case *AuditRequest:
+		size += request.TextBytes()
 	case *MemberRequest:
 		size += len(request.Add.Addr) + len(request.Add.Peer) + len(request.Add.Kafka) + len(request.Add.HTTP)
 	case *GroupRequest:

@@ -11,6 +11,8 @@ import (
 // Route is the start of every request that only the leader can decide. Any node takes one, and always answers it.
 type Route struct {
 	ID RequestID
+	// Source is set by the node that takes a write which the audit trail records. It is coded only in a bundle.
+	Source *Source
 }
 
 // Write is a request that only the leader can decide. A Result answers it.
@@ -197,6 +199,11 @@ func (r *AppendRequest) checkNames() error {
 	}
 	if err := r.checkAddresses(); err != nil {
 		return err
+	}
+	for i := range r.Batches {
+		if r.Batches[i].Stream == AuditStream {
+			return fmt.Errorf("%q is the audit trail, to which only the cluster appends", AuditStream)
+		}
 	}
 	for _, condition := range r.Conditions {
 		if err := CheckName(condition.Stream); err != nil {

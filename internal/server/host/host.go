@@ -150,6 +150,7 @@ func connect(ctx context.Context, owner *loop, machine *machine, settings config
 
 	if machine.keyring != nil {
 		go machine.keyring.Watch(ctx, log)
+		go hub.ReportRejections(ctx, settings.ID, log)
 	}
 	go mesh.Serve(machine.peers)
 	go native.Serve(ctx, machine.clients, machine.keyring, hub, log)

@@ -23,6 +23,7 @@ const diaryLength = 40
 // routine notices would push the rare ones out of the diary.
 var routine = []notice.Name{
 	notice.ElectionStarted, notice.LeaderFound, notice.CheckpointSaved, notice.SegmentArchived, notice.SegmentsDropped,
+	notice.Audited, // Any user may see the diary.
 }
 
 // Event is a notice, and when it was posted.

@@ -52,6 +52,9 @@ func refusalOfRelayed(write wire.Write, admission wire.Admission, vouched *secur
 	if request, ok := write.(*wire.ShardsRequest); ok && request.AsksForDeals() {
 		return nil // It acts once in a cluster's life, and chooses nothing.
 	}
+	if _, isReport := write.(*wire.AuditRequest); isReport {
+		return nil // It is marked as the relay's own word, and its rate is bounded.
+	}
 	author, named := access.Author(write)
 	if !named {
 		return refuse(wire.Unavailable, "a relay cannot pass that request on: send it to a replica")

@@ -49,7 +49,7 @@ func (l *scramLogin) step(_ context.Context, token []byte) ([]byte, *User, error
 		answer, proven = l.checkDoubledNonce(string(token))
 	}
 	if actAs := l.conversation.AuthzID(); !proven || l.claimed == nil || actAs != "" && actAs != l.claimed.Name {
-		return nil, nil, l.keyring.refusal(l.users)
+		return nil, nil, l.keyring.refusal(l.users, l.claimed)
 	}
 	if clientKey, _, valid := l.recoverClientKey(string(token)); valid {
 		l.keyring.noteLogin(l.claimed, clientKey)

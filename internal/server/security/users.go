@@ -132,11 +132,33 @@ func (k *Keyring) isFresh(users *roll) bool {
 	return users.currency == access.Fresh && (until == nil || time.Now().Before(*until)) && users == k.users.Load()
 }
 
-func (k *Keyring) refusal(users *roll) error {
-	if k.isFresh(users) {
+// refusal is told whom the client claimed to be, or nil if that is nobody.
+func (k *Keyring) refusal(users *roll, claimed *User) error {
+	switch {
+	case !k.isFresh(users):
+		return errUnsure
+	case claimed == nil:
 		return ErrStranger
 	}
-	return errUnsure
+	return wrongPassword{claimed.Name}
+}
+
+// wrongPassword reads as ErrStranger does.
+type wrongPassword struct{ user string }
+
+func (wrongPassword) Error() string { return ErrStranger.Error() }
+func (wrongPassword) Unwrap() error { return ErrStranger }
+
+// Verdict says what the audit trail may tell of a failed login. That is never a name which is no user's, since it may be a
+// password in the wrong place, and never a part of a token.
+func Verdict(err error) (user, reason string, isVerdict bool) {
+	if wrong, is := errors.AsType[wrongPassword](err); is {
+		return wrong.user, "wrong password", true
+	}
+	if _, is := errors.AsType[badToken](err); is {
+		return "", "bad token", true
+	}
+	return "", "no such user", errors.Is(err, ErrStranger)
 }
 
 // LimitFreshness has Fresh users count as Aging after a time, unless it is called again.
@@ -233,7 +255,7 @@ func (k *Keyring) Authenticate(ctx context.Context, name, password string) (*Use
 			return user, nil
 		}
 	}
-	return nil, k.refusal(users)
+	return nil, k.refusal(users, user)
 }
 
 func (u *User) hasProven(digest []byte) bool {

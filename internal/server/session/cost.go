@@ -50,6 +50,8 @@ func Cost(request wire.Message) int {
 		bytes += request.Size()
 	case *wire.UsersRequest:
 		bytes += request.Change.Size()
+	case *wire.AuditRequest:
+		bytes += request.TextBytes()
 	case *wire.ClientRequest:
 		bytes += len(request.Client)
 	case *wire.TopicRequest:

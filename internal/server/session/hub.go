@@ -92,7 +92,8 @@ type Hub struct {
 	accounts map[accountKey]*account
 	last     replica.Connection
 
-	borrowers borrowers
+	borrowers  borrowers
+	rejections rejections
 
 	// Pollers use these too, and must not wait for a delivery of entries. No other lock is taken under this one.
 	counting sync.Mutex
@@ -114,6 +115,8 @@ func NewHub(limits Limits, inbox *Inbox) *Hub {
 		sessions: make(map[replica.Connection]*Session),
 		accounts: make(map[accountKey]*account),
 		waiting:  make(map[*account]struct{}),
+
+		rejections: rejections{added: queue.NewBell()},
 	}
 }
 

@@ -308,7 +308,7 @@ func (s *Session) check(request *wire.AppendRequest) {
 // admit returns the refusal of a request that is too large or over a quota. Otherwise it counts the open reads.
 func (s *Session) admit(message wire.Message, cost int) *wire.Result {
 	switch request := message.(type) {
-	case *wire.AppendRequest: // Check has bounded it.
+	case *wire.AppendRequest, *wire.AuditRequest: // Check has bounded the one, and the other is the node's own.
 	case *wire.GroupRequest:
 		return refuseOver(wire.MaxWriteBytes, request.ID, cost)
 	case *wire.TxnRequest:

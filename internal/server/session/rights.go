@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tideline/internal/core/access"
+	"tideline/internal/core/trail"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/security"
 )
@@ -28,10 +29,14 @@ func (s *Session) permitted(messages []wire.Message) []wire.Message {
 		}
 		if hello, isHello := message.(*wire.Hello); isHello {
 			hello.SetAdmission(s.user.Admission)
+			hello.SetSource(s.source)
 		}
 		if refusal := rights.Judge(s.user.Owner, message); refusal != nil {
 			if refusal.ID != 0 && !s.hub.Keyring.MayDeny(s.user, rights) {
 				refusal.Code, refusal.Detail = access.Unsure.Code, access.Unsure.Detail
+			} else {
+				action, object := trail.DenialOf(message)
+				s.Deny(action, object, refusal.Detail)
 			}
 			s.countRefusal(message, refusal)
 			s.refuse(refusal)
@@ -63,8 +68,11 @@ func (s *Session) censored(replies []wire.Message) []wire.Message {
 		case *wire.Catalog:
 			rights := s.user.Rights()
 			rights.Censor(reply)
-			if slices.ContainsFunc(reply.Topics, func(view wire.TopicView) bool { return view.Denied }) && !s.hub.Keyring.MayDeny(s.user, rights) {
+			denied := slices.IndexFunc(reply.Topics, func(view wire.TopicView) bool { return view.Denied })
+			if denied >= 0 && !s.hub.Keyring.MayDeny(s.user, rights) {
 				replies[i] = &wire.Result{ID: reply.ID, Code: access.Unsure.Code, Detail: access.Unsure.Detail}
+			} else if denied >= 0 {
+				s.Deny(trail.Describe, reply.Topics[denied].Name, "")
 			}
 		case *wire.Status:
 			reply.UsersDigest = s.hub.Keyring.UsersDigest()

@@ -21,6 +21,7 @@ type Session struct {
 	connection     replica.Connection
 	user           *security.User
 	protocol       traffic.Protocol
+	source         wire.Source
 	meter          *traffic.Meter
 	unwatch        func() bool
 	onEnd          func()
@@ -56,6 +57,9 @@ type Session struct {
 	paced      map[wire.RequestID]*pacedRead
 	readAlarm  *time.Timer // For entries that wait for the user's rate.
 }
+
+// SetAddress says where the client is, for the audit trail. It comes before the first Submit.
+func (s *Session) SetAddress(address string) { s.source = SourceOf(s.protocol, address) }
 
 func (s *Session) deliver(messages []replica.ToClient, now time.Duration) {
 	s.mutex.Lock()

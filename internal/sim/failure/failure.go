@@ -31,6 +31,7 @@ const (
 	StreamsHold      Check = "a stream goes on from where it ended, wherever its row has been, and not once it is closed"
 	RowsSynced       Check = "a file of rows is synced on a majority of disks when the log adopts it"
 	CursorsHold      Check = "a cursor moves only from where it is, and no generation comes back"
+	Audited          Check = "each change has one event, in its own frame, and no event has a secret"
 	UsersHold        Check = "every node comes to go by the log's users, no change undoes a later one, and an admin remains"
 	TransactionsHold Check = "a transaction is in the log whole, once and as its producer was told, and counts each input once"
 	Bridged          Check = "until an upgrade is finalized, nothing is stored or sent that the release before cannot read"

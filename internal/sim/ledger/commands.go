@@ -15,6 +15,7 @@ type implied struct {
 	holdings holdings
 	removals removals
 	cursors  cursors
+	trail    auditTrail
 	Formats  Formats
 	Users    UsersHistory
 	streams  map[string]*stream
@@ -107,6 +108,7 @@ func (l *Ledger) apply(frame *sealed) {
 	defer attribute(l, nil, frame)
 	l.visit(frame, func(command wire.Command) {
 		l.noteChange(command, frame)
+		followTrail(l, command, index, frame)
 		followFormat(l, command, frame)
 		attribute(l, command, frame)
 		switch command := command.(type) {
@@ -178,6 +180,7 @@ func (l *Ledger) apply(frame *sealed) {
 			l.Cleaning.checkPromises(command.Before, frame)
 		}
 	})
+	followTrail(l, nil, index, frame)
 }
 
 // noteChange lists what clients ask for, where a replica lists what they do not.

@@ -99,7 +99,7 @@ func (l *Ledger) BatchesOf(filter wire.Filter, from, next wire.Index) (indexes [
 		if b.index >= next {
 			break
 		}
-		if strings.HasPrefix(b.stream, filter.Prefix) && (filter.Shards == 0 || wire.ShardOf(b.stream, int(filter.Shards)) == int(filter.Shard)) {
+		if b.stream != wire.AuditStream && strings.HasPrefix(b.stream, filter.Prefix) && (filter.Shards == 0 || wire.ShardOf(b.stream, int(filter.Shards)) == int(filter.Shard)) {
 			indexes = append(indexes, b.index)
 		}
 	}

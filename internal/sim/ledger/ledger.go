@@ -26,6 +26,7 @@ type Rules struct {
 	Founders       place.Set
 	StrictRecovery bool
 	DeleteOld      bool
+	HasUsers       bool
 	LongLog        bool      // See plan.Settings.
 	RetainBytes    int64     // The least that is kept before the newest segment. Zero keeps everything.
 	ArchiveBytes   int64     // The same, of the archive.

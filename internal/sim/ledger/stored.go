@@ -84,7 +84,7 @@ func (l *Ledger) FirstBatch(streams []string, from wire.Index, time int64) wire.
 func (l *Ledger) FirstTaken(streams []string, filter wire.Filter, from wire.Index) wire.Index {
 	at := sort.Search(len(l.batches), func(i int) bool { return l.batches[i].index >= from })
 	for _, b := range l.batches[at:] {
-		if filter.Takes(b.stream) && (len(streams) == 0 || slices.Contains(streams, b.stream)) {
+		if filter.Takes(b.stream) && (len(streams) == 0 && b.stream != wire.AuditStream || slices.Contains(streams, b.stream)) {
 			return b.index
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"tideline/internal/core/access"
 	"tideline/internal/core/caller"
+	"tideline/internal/core/trail"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/failure"
@@ -26,6 +27,7 @@ func verifier(number int) wire.Verifier {
 // one of those, and goes on for a while after that user has been removed.
 func (t *Traffic) StartAdmins() {
 	employee := t.startEmployee()
+	t.startAuditor()
 	for number := range 2 {
 		admin := t.newClient("admin", number)
 		admin.restart("")
@@ -46,6 +48,22 @@ func (t *Traffic) StartAdmins() {
 			}})
 		})
 	}
+}
+
+// startAuditor reports a failed login as a node would, or reads the audit trail by its name.
+func (t *Traffic) startAuditor() {
+	auditor := t.newClient("auditor", 0)
+	auditor.restart("")
+	repeat(auditor, 30, func(then func()) {
+		call, done := &caller.Call{Timeout: auditor.timeout()}, func(*caller.Outcome) { then() }
+		if auditor.random.OneIn(2) {
+			call.Request = &wire.ReadRequest{Streams: []string{wire.AuditStream}, Origin: wire.FromIndex, From: uint64(auditor.end) / 2}
+			auditor.read(call, 0, done)
+		} else {
+			call.Request = &wire.AuditRequest{Rejections: []wire.Rejection{{Action: trail.LogIn, Count: 1}}}
+			auditor.submit(call, handlers{done: done})
+		}
+	})
 }
 
 func (t *Traffic) startEmployee() *writer {

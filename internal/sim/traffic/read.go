@@ -61,6 +61,9 @@ func (r *read) deliver(entries *wire.Entries) {
 		if delivery.Removed > 0 {
 			r.wrong("read %+v and was sent %d trimmed entries at index %d", r.request, delivery.Removed, delivery.Index)
 		}
+		if delivery.IsAudit() && len(r.request.Streams) == 0 {
+			r.wrong("read %+v and was sent the audit trail, at index %d", r.request, delivery.Index)
+		}
 	})
 	removed := r.removedEntries(entries)
 	passRemoved := func(before wire.Index) {

@@ -231,6 +231,10 @@ func (r *read) removedEntries(entries *wire.Entries) (removed []audit.Entry) {
 		}
 		removed = append(removed, some...)
 	}
+	if len(r.request.Streams) == 0 { // It passes the audit trail without a word.
+		removed = slices.DeleteFunc(removed, func(entry audit.Entry) bool { return entry.Stream == wire.AuditStream })
+		removed = append(removed, r.Ledger.Events(entries.From, entries.Next)...)
+	}
 	slices.SortFunc(removed, func(a, b audit.Entry) int { return cmp.Compare(a.Index, b.Index) })
 	return removed
 }

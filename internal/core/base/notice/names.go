@@ -21,6 +21,7 @@ const (
 	MembershipChanged   Name = "membership.changed"
 	FormatUnknown       Name = "upgrade.format-unknown"
 	MembershipUndone    Name = "membership.undone"
+	Audited             Name = "audited"
 )
 
 // Replication and writes.
@@ -127,7 +128,7 @@ func All() []Name {
 	return []Name{
 		ElectionStarted, ElectionWon, ElectionWonByAll, ElectionUnconfirmed, BetterLogAwaited, Waiting, ResumeOrdered, LeaderFound,
 		LeaderLostQuorum, LeaderStuck, LeaderChallenged, HandoverStarted, HandoverForDisk, HandoverAbandoned,
-		MembershipChanged, MembershipUndone, SourceFound, ReadShared, LateReadShared,
+		MembershipChanged, MembershipUndone, Audited, SourceFound, ReadShared, LateReadShared,
 
 		SuffixTruncated, TruncatedWhileWriting, CommittedAheadOfDisk, RetryMetUncommitted, RetryMetCommitted,
 		RetryBeyondWindow, WriteForwarded, WriteAbandoned, ClientExpired, StateLent, DecidedWithoutState,

@@ -354,9 +354,12 @@ func (s *Stage) serve(r *read) {
 		last := &batches[len(batches)-1]
 		entries.Next = max(entries.Next, last.Index+wire.Index(last.Batch.Count()))
 	}
+	passesTrail := len(r.Streams) == 0 && r.Filter == wire.Filter{} && slices.ContainsFunc(batches, wire.Delivery.IsAudit)
 	switch {
-	case r.Filter != wire.Filter{}: // Other reads may share the list.
-		entries.Lend(slices.DeleteFunc(slices.Clone(batches), func(d wire.Delivery) bool { return !r.Filter.Takes(d.Stream) }))
+	case r.Filter != wire.Filter{} || passesTrail: // Other reads may share the list.
+		entries.Lend(slices.DeleteFunc(slices.Clone(batches), func(d wire.Delivery) bool {
+			return !r.Filter.Takes(d.Stream) || len(r.Streams) == 0 && d.IsAudit()
+		}))
 	case len(r.Streams) == 0:
 		entries.LendDensely(batches)
 	default:
@@ -367,7 +370,7 @@ func (s *Stage) serve(r *read) {
 		s.giveBack(r)
 		return
 	}
-	if size == 0 && !entries.Done() {
+	if size == 0 && !entries.Done() && !passesTrail {
 		if r.Filter == (wire.Filter{}) {
 			return
 		}

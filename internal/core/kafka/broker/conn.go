@@ -82,6 +82,8 @@ type Config struct {
 	Rights *access.Rights
 	// MayDeny says whether this node knows that the user has no more than those. Nil is always.
 	MayDeny func() bool
+	// DeniedGroup is told of each group that the user is refused. It may be nil, and must be if MayDeny is.
+	DeniedGroup func(group string)
 	// ShortOfMemory says whether the user's replies are piling up, so that nothing should be read ahead, and little kept.
 	// Nil is never.
 	ShortOfMemory func() bool

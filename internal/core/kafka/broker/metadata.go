@@ -51,7 +51,8 @@ func (c *Conn) namedMetadata(x *exchange, request *kmsg.MetadataRequest) {
 	c.consult(x, question, func(catalog *wire.Catalog) {
 		creating, ifMissing := 0, protocol.LeaderNotAvailable
 		for _, topic := range catalog.Topics {
-			if topic.Partitions > 0 || topic.Denied || !wire.IsTopicName(topic.Name) || wire.IsKafkasOwnTopic(topic.Name) || !c.mayCreate(request) {
+			if topic.Partitions > 0 || topic.Denied || !wire.IsTopicName(topic.Name) || wire.IsKafkasOwnTopic(topic.Name) ||
+				topic.Name == wire.AuditStream || !c.mayCreate(request) {
 				continue
 			}
 			creating++

@@ -23,7 +23,7 @@ func topicOperations(rights *access.Rights, topic string) int32 {
 	if topic == wire.WholeLogTopic {
 		return bits | operationsIf(rights.Read.CoverEverything(), kmsg.ACLOperationRead)
 	}
-	return bits | operationsIf(rights.Read.Cover(topic), kmsg.ACLOperationRead) |
+	return bits | operationsIf(rights.Reads(topic), kmsg.ACLOperationRead) |
 		operationsIf(rights.Append.Cover(topic), kmsg.ACLOperationWrite) |
 		operationsIf(rights.Admin.Cover(topic),
 			kmsg.ACLOperationCreate, kmsg.ACLOperationDelete, kmsg.ACLOperationAlter, kmsg.ACLOperationAlterConfigs)

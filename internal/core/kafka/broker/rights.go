@@ -30,7 +30,11 @@ type groupDesk struct {
 // coordinate passes on a request about groups, or as much of it as the user has a right to. These are the only
 // requests that do not reach the replica through the user's session, so they are judged here.
 func (c *groupDesk) coordinate(x *exchange) {
-	if c.screen(x, c.barred) {
+	barred := c.barred
+	if _, isListing := x.Body.(*kmsg.ListGroupsRequest); isListing { // To leave a group out is no denial.
+		barred = func(group string) bool { return c.denies(c.config.Rights.Groups.CoverGroup(group)) }
+	}
+	if c.screen(x, barred) {
 		x.awaited++
 		x.deadline, c.effects.ToCoordinator = Never, &x.Request
 	}
@@ -45,7 +49,11 @@ func (c *Conn) denies(hasRight bool) bool {
 }
 
 func (c *Conn) barred(group string) bool {
-	return c.denies(c.config.Rights.Groups.CoverGroup(group))
+	isBarred := c.denies(c.config.Rights.Groups.CoverGroup(group))
+	if isBarred && c.config.DeniedGroup != nil && c.config.MayDeny() {
+		c.config.DeniedGroup(group)
+	}
+	return isBarred
 }
 
 func (c *Conn) hidden(topic string) bool {

@@ -17,6 +17,7 @@ type Limits struct {
 	// DeleteOld says that this replica is set to delete old segments, once they have reached LeastAgeMillis.
 	DeleteOld      bool
 	LeastAgeMillis int64
+	KeepsTrail     bool // The cluster has users, and so an audit trail.
 }
 
 // PressedIdleDivisor gives how long a row must be idle to expire early. At the default it is over five minutes, and a

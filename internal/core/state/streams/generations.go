@@ -214,7 +214,7 @@ func (t *Table) Load(command *wire.LoadRows, unshelve func(name string, value En
 	}
 }
 
-func (t *Table) Turn(command *wire.TurnRows) {
+func (t *Table) Turn(command *wire.TurnRows, format wire.Format) {
 	cold := t.summary.Cold
 	assert.That(cold.Flushing == 0, "rows leave memory only once a file has them")
 	keep := func(name string) {
@@ -237,6 +237,9 @@ func (t *Table) Turn(command *wire.TurnRows) {
 	}
 	for slot := range t.bases.Slots() {
 		keep(t.bases.At(slot).Name)
+	}
+	if format >= wire.AuditFormat { // So that no change waits for that row.
+		keep(wire.AuditStream)
 	}
 	cold.Generation++
 	t.carryFetched()

@@ -17,6 +17,7 @@ import (
 	"tideline/internal/core/kafka/broker"
 	"tideline/internal/core/kafka/group"
 	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/trail"
 	"tideline/internal/core/wire"
 	"tideline/internal/net/gate"
 	"tideline/internal/net/poll"
@@ -100,6 +101,7 @@ func (d *door) admit(client net.Conn, done func()) {
 	}
 	if !errors.Is(err, io.EOF) {
 		gate.Complain(client, err)
+		d.hub.RejectLogin(traffic.Kafka, client.RemoteAddr().String(), err)
 	}
 	part(err)
 }
@@ -114,6 +116,7 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 		client.SetReadDeadline(time.Now())
 		client.SetWriteDeadline(time.Now().Add(partingTimeout))
 	})
+	c.session.SetAddress(client.RemoteAddr().String())
 	c.session.ChargeReader(reader)
 	poll.ChargeTo(client, user.Name)
 	c.answerTo = new(atomic.Pointer[connection])
@@ -123,6 +126,7 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 	config.Software, config.Host = login.software, wire.Checksum([]byte(c.host()))
 	if config.HasUsers = d.keyring != nil; config.HasUsers {
 		config.MayDeny = func() bool { return d.keyring.MayDeny(user, c.latestRights) }
+		config.DeniedGroup = func(group string) { c.session.Deny(trail.UseGroup, group, "") }
 	}
 	config.UnixMillis = func() int64 { return time.Now().UnixMilli() }
 	config.Contests = d.contestsOf(user.Name)

@@ -11,6 +11,7 @@ import (
 	"tideline/internal/net/gate"
 	"tideline/internal/server/security"
 	"tideline/internal/server/session"
+	"tideline/internal/server/traffic"
 )
 
 var (
@@ -84,6 +85,7 @@ func (in *intake) renew(request protocol.Request) {
 	response, err := in.renewal.take(gate.Context(in.socket), request.Body)
 	if err != nil {
 		gate.Complain(in.socket, err)
+		in.door.hub.RejectLogin(traffic.Kafka, in.socket.RemoteAddr().String(), err)
 	}
 	in.compute(func() {
 		in.interject(func(now time.Duration) {

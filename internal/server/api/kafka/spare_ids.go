@@ -49,29 +49,15 @@ func (s *spareIDs) fill(ctx context.Context, hub *session.Hub) {
 	defer context.AfterFunc(ctx, func() { link.End(nil) })()
 	link.Submit(&wire.Hello{Version: wire.ProtocolVersion})
 	for ctx.Err() == nil {
-		opened := decide(link, &wire.ClientRequest{Action: wire.OpenID})
+		opened := link.Decide(&wire.ClientRequest{Action: wire.OpenID})
 		if opened.Code != wire.OK {
 			time.Sleep(spareIDBackoff)
 			continue
 		}
-		decide(link, &wire.ClientRequest{Action: wire.RetireID, Client: opened.Client}) // If this fails, the ID expires.
+		link.Decide(&wire.ClientRequest{Action: wire.RetireID, Client: opened.Client}) // If this fails, the ID expires.
 		select {
 		case s.stock <- state.ProducerID(opened.Client):
 		case <-ctx.Done():
 		}
 	}
-}
-
-// decide waits for a write's result, on a session that has no other request open.
-func decide(link *session.Session, request *wire.ClientRequest) wire.Result {
-	request.ID = 1
-	link.Submit(request)
-	for replies := link.Receive(nil); len(replies) > 0; replies = link.Receive(replies) {
-		for _, reply := range replies {
-			if result, isResult := reply.(*wire.Result); isResult {
-				return *result
-			}
-		}
-	}
-	return wire.Result{Code: wire.Unknown}
 }

@@ -11,6 +11,8 @@ import (
 	"tideline/internal/net/gate"
 	"tideline/internal/net/socket"
 	"tideline/internal/server/security"
+	"tideline/internal/server/session"
+	"tideline/internal/server/traffic"
 )
 
 var (
@@ -19,7 +21,7 @@ var (
 )
 
 // admit returns who has connected, or else nil, having told them why not.
-func admit(connection net.Conn, reader *socket.Reader, keyring *security.Keyring) *security.User {
+func admit(connection net.Conn, reader *socket.Reader, keyring *security.Keyring, hub *session.Hub) *security.User {
 	user, err := identify(connection, reader, keyring)
 	if err == nil {
 		if err = gate.AdmitUser(connection, user.Name); err == nil {
@@ -36,6 +38,7 @@ func admit(connection net.Conn, reader *socket.Reader, keyring *security.Keyring
 		code = wire.Busy // Only a verdict on the credentials may make a client give up.
 	}
 	gate.Complain(connection, err)
+	hub.RejectLogin(traffic.Native, connection.RemoteAddr().String(), err)
 	socket.Write(answerOn, &wire.Result{Code: code, Detail: err.Error()})
 	socket.Linger(answerOn)
 	return nil

@@ -24,7 +24,7 @@ const partingTimeout = time.Second
 func Serve(ctx context.Context, listener net.Listener, keyring *security.Keyring, hub *session.Hub, log *slog.Logger) {
 	socket.AcceptLasting(ctx, listener, log, func(connection net.Conn, done func()) {
 		reader := socket.NewReader(connection, nil) // A login is too short to need an allowance.
-		if user := admit(connection, reader, keyring); user != nil {
+		if user := admit(connection, reader, keyring, hub); user != nil {
 			converse(connection, reader, user, hub, done)
 		} else {
 			done()
@@ -38,6 +38,7 @@ func converse(connection net.Conn, reader *socket.Reader, user *security.User, h
 		connection.SetReadDeadline(time.Now())
 		connection.SetWriteDeadline(time.Now().Add(partingTimeout))
 	})
+	client.SetAddress(connection.RemoteAddr().String())
 	client.ChargeReader(reader)
 	poll.ChargeTo(connection, user.Name)
 	poll.NeverWait(connection)

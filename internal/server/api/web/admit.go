@@ -11,9 +11,12 @@ import (
 	"strings"
 
 	"tideline/internal/core/access"
+	"tideline/internal/core/trail"
 	"tideline/internal/core/wire"
 	"tideline/internal/net/gate"
 	"tideline/internal/server/security"
+	"tideline/internal/server/session"
+	"tideline/internal/server/traffic"
 )
 
 // MaxStrangers is lower than at other doors, because tiny headers take twenty times their size once parsed.
@@ -82,6 +85,7 @@ func (v *visit) admit(openTo audience) error {
 		if !v.Keyring.MayDeny(v.user, rights) {
 			return refusalOf(new(access.Unsure))
 		}
+		v.Hub.Reject(session.SourceOf(traffic.HTTP, v.request.RemoteAddr), v.user.Name, trail.Administer, v.request.Pattern, "")
 		return refuse(wire.Denied, "user %q has no right to administer the cluster", v.user.Name)
 	}
 	if openTo == admins && v.Keyring.Currency() == access.Unknown { // The door answers these itself, so nothing else would check.
@@ -157,6 +161,7 @@ func (v *visit) logIn() (err error) {
 		return nil
 	}
 	gate.Complain(v.connection(), err)
+	v.Hub.RejectLogin(traffic.HTTP, v.request.RemoteAddr, err)
 	if errors.Is(err, security.ErrStranger) {
 		return v.challenge(err.Error())
 	}

@@ -33,6 +33,7 @@ func (v *visit) open() *line {
 		l.session = v.Hub.OpenInternal("health")
 	} else {
 		l.session = v.Hub.Open(v.user, traffic.HTTP, v.interruptPush)
+		l.session.SetAddress(v.request.RemoteAddr)
 	}
 	context.AfterFunc(ctx, func() { l.session.End(nil) })
 	go func() {
