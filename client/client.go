@@ -29,6 +29,7 @@ type Config struct {
 	// Addrs are the native addresses, as host:port, of one or more replicas. The client learns the rest.
 	Addrs []string
 	// TLS, User and Password are for a cluster that has security. TLS needs only RootCAs, with the cluster's authority.
+	// At a listener that takes certificates, its Certificates are the login, in place of a User and a Password.
 	// They are unset because a cluster without security speaks no TLS. See journal/decisions/security/security.md.
 	TLS            *tls.Config
 	User, Password string

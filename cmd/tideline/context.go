@@ -25,10 +25,12 @@ type savedContext struct {
 	User         string   `toml:"user,omitempty" json:"user,omitempty"`
 	PasswordFile string   `toml:"password_file,omitempty" json:"password_file,omitempty"`
 	TokenFile    string   `toml:"token_file,omitempty" json:"token_file,omitempty"`
+	CertFile     string   `toml:"cert_file,omitempty" json:"cert_file,omitempty"`
+	KeyFile      string   `toml:"key_file,omitempty" json:"key_file,omitempty"`
 }
 
 func (c *savedContext) login() credentials {
-	return credentials{c.Authority, c.User, c.PasswordFile, c.TokenFile}
+	return credentials{c.Authority, c.User, c.PasswordFile, c.TokenFile, c.CertFile, c.KeyFile}
 }
 
 // setLogin checks that the files can be read, and names them so that they are found from any directory.
@@ -37,7 +39,8 @@ func (c *savedContext) setLogin(login credentials) (err error) {
 		return err
 	}
 	c.Authority, c.User, c.PasswordFile, c.TokenFile = login.authority, login.user, login.passwordFile, login.tokenFile
-	for _, path := range []*string{&c.Authority, &c.PasswordFile, &c.TokenFile} {
+	c.CertFile, c.KeyFile = login.certFile, login.keyFile
+	for _, path := range []*string{&c.Authority, &c.PasswordFile, &c.TokenFile, &c.CertFile, &c.KeyFile} {
 		if *path == "" {
 			continue
 		}

@@ -18,7 +18,9 @@ import (
 	"testing"
 
 	"tideline/client"
+	"tideline/internal/server/config"
 	"tideline/internal/server/security"
+	"tideline/internal/server/security/securitytest"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
 )
@@ -189,7 +191,9 @@ func TestEachLanguageResumesAReadThatIsCutShort(t *testing.T) {
 }
 
 func TestEachLanguageLogsIn(t *testing.T) {
-	cluster := localtest.Start(t, local.Options{Replicas: 3, Secure: true})
+	cluster := localtest.Start(t, local.Options{Replicas: 3, Secure: true, Configure: func(settings *config.Config) {
+		securitytest.AddListener(settings, "services", "127.0.0.2", config.ByCertificate)
+	}})
 	inEachLanguage(t, func(t *testing.T, language string) {
 		node, appending := cluster.Node(1), call{Do: "append", Records: one(language, "x")}
 		address, authority := "https://"+node.Config.HTTP, filepath.Join(filepath.Dir(node.ConfigPath), security.AuthorityFile)
@@ -197,6 +201,10 @@ func TestEachLanguageLogsIn(t *testing.T) {
 		as(settings{URLs: address, CA: authority, User: security.Admin, Password: cluster.Admin().Password}).expect(t, "saved", appending)
 		as(settings{URLs: address, CA: authority, User: security.Admin, Password: "wrong"}).expect(t, "refused unauthenticated", appending)
 		as(settings{URLs: address, User: security.Admin, Password: cluster.Admin().Password}).expect(t, "refused untrusted", appending)
+		certified := settings{URLs: strings.Replace(address, "127.0.0.1", "127.0.0.2", 1), CA: authority}
+		as(certified).expect(t, "refused unauthenticated", appending)
+		certified.Cert, certified.Key = securitytest.Cluster{T: t, Dir: filepath.Dir(authority)}.Client(security.Admin)
+		as(certified).expect(t, "saved", appending)
 		malformed := filepath.Join(t.TempDir(), "token")
 		must(t, os.WriteFile(malformed, []byte("a.b.c"), 0o600))
 		if got := as(settings{URLs: address, CA: authority, Token: malformed}).expect(t, "refused unauthenticated", appending); !strings.Contains(got.Detail, "token") {

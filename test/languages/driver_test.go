@@ -37,6 +37,8 @@ type settings struct {
 	Password string `json:"password,omitempty"`
 	Token    string `json:"token,omitempty"` // A file, which is read for each request.
 	CA       string `json:"ca,omitempty"`
+	Cert     string `json:"cert,omitempty"`
+	Key      string `json:"key,omitempty"`
 	Seconds  int    `json:"timeout,omitempty"`
 }
 

@@ -21,6 +21,26 @@ resources:
   limits: {memory: 4Gi}
 nodeSelector: {}
 tolerations: []
+podAnnotations: {}
+env: [] # As in a container, such as {name: AWS_REGION, value: eu-west-1}.
+envFrom: []
+
+# The pods' account, as for a role that may use the archive's bucket. With a name and create: false, it is one that exists.
+serviceAccount: {create: false, name: "", annotations: {}}
+
+# A Service RELEASE-ID-listeners for each pod, if there are ports. Those are the ones that the [[listeners]] in the Secret's configs bind.
+podServices:
+  ports: [] # Such as {name: kafka, port: 9094}. With nodePortBase: 30100, replica 1 has the node port 30101.
+  type: LoadBalancer
+  annotations: {} # In these {id} stands for the replica's.
+
+# For the Prometheus operator.
+serviceMonitor:
+  enabled: false
+  loginSecret: "" # Required: a Secret with the keys username and password, of any user.
+  interval: 15s
+  labels: {}
+  clusterDomain: cluster.local
 
 # HAProxy for Kafka's clients, as the Service RELEASE-kafka. With it default clients leave a dead host in seconds, and not in 20 to 60.
 # Give that name to `tideline init --balancer`. For a cluster that was made without, set replicas to 0.

@@ -208,6 +208,11 @@ func BeginsAppend(start []byte) bool {
 	return len(start) > MessageHeaderBytes && start[MessageHeaderBytes] == tagAppendRequest
 }
 
+// BeginsLogin is the same for a Login or a TokenLogin.
+func BeginsLogin(start []byte) bool {
+	return len(start) > MessageHeaderBytes && (start[MessageHeaderBytes] == tagLogin || start[MessageHeaderBytes] == tagTokenLogin)
+}
+
 // Coder holds the little memory that coding a message needs, for whoever codes too many to allocate it each time.
 type Coder struct {
 	codec   Codec

@@ -52,6 +52,7 @@ type Options struct {
 	// Members are the hosts of the other replicas, for which some places among the strangers are kept.
 	Members []string
 	Log     *slog.Logger
+	Label   any // For the door: see LabelOf.
 }
 
 type gate struct {
@@ -247,11 +248,13 @@ func (c *connection) check() {
 }
 
 // within finds the gate's own connection in one that Accept returned.
-func within(accepted net.Conn) *connection {
+func within(accepted net.Conn) *connection { return beneathTLS(accepted).(*connection) }
+
+func beneathTLS(accepted net.Conn) net.Conn {
 	if secured, ok := accepted.(*tls.Conn); ok {
-		accepted = secured.NetConn()
+		return secured.NetConn()
 	}
-	return accepted.(*connection)
+	return accepted
 }
 
 // Context ends when the connection is closed, so that no work is left waiting for a stranger who has been sent away.

@@ -98,8 +98,11 @@ type Config struct {
 	// Security gives TLS, logins, rights and quotas for each user. It is off because it needs certificates and users. Turn it
 	// on beyond loopback, as `tideline init` does. See journal/decisions/security/security.md.
 	Security *Security `toml:"security,omitempty"`
-	Limits   Limits    `toml:"limits"`
-	Quotas   Quotas    `toml:"quotas,omitempty"`
+	// Listeners are more ports for clients. There are none, since only the operator knows other networks. Add one for clients that
+	// reach the nodes by other names, or log in by certificate. See journal/decisions/security/listeners.md.
+	Listeners []Listener `toml:"listeners,omitempty"`
+	Limits    Limits     `toml:"limits"`
+	Quotas    Quotas     `toml:"quotas,omitempty"`
 
 	// Archive keeps dropped segments readable, and lets a cluster that has lost every disk be restored. It is off because it
 	// needs storage that all replicas share. Set it in production, on another device than the log's. See
@@ -335,7 +338,7 @@ func (c Config) Check() error {
 		return errors.New("retain_mb needs an [archive] to move older entries to, or delete_old = true to lose them")
 	}
 	return errors.Join(c.Member.check(), c.checkMembers(), c.Archive.check(), c.Testing.check(),
-		c.checkSecurity(), c.Limits.check(), c.Quotas.check())
+		c.checkSecurity(), c.checkListeners(), c.Limits.check(), c.Quotas.check())
 }
 
 func (c Config) checkMembers() error {

@@ -39,6 +39,9 @@ func Load(path string) (Config, error) {
 	paths := []*string{&config.DataDir, &config.PIDFile, &config.AnchorFile, &config.Archive.Dir}
 	if s := config.Security; s != nil {
 		paths = append(paths, &s.CA, &s.Cert, &s.Key, &s.Users)
+		if s.Certificates != nil {
+			paths = append(paths, &s.Certificates.CA)
+		}
 		if s.Tokens != nil {
 			paths = append(paths, &s.Tokens.CA)
 		}

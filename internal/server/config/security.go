@@ -26,6 +26,8 @@ type Security struct {
 	Forebears []wire.ClusterID `toml:"forebears,omitempty"`
 	// Tokens is nil, since only the operator knows an issuer. Set it to let users log in without passwords. See journal/decisions/security/tokens.md.
 	Tokens *Tokens `toml:"tokens,omitempty"`
+	// Certificates is nil for the same reason. Set it for a listener that takes them as logins. See journal/decisions/security/listeners.md.
+	Certificates *Certificates `toml:"certificates,omitempty"`
 }
 
 // Tokens says whose bearer tokens a node accepts.
@@ -80,9 +82,10 @@ func (c Config) checkSecurity() error {
 	case s.CA == "" || s.Cert == "" || s.Key == "" || s.Users == "":
 		return errors.New("[security] needs all of ca, cert, key and users: 'tideline init' makes them")
 	case s.Tokens != nil:
-		return s.Tokens.check()
+		return errors.Join(s.Tokens.check(), s.Certificates.check())
+	default:
+		return s.Certificates.check()
 	}
-	return nil
 }
 
 // IsLoopback trusts no name but localhost, since what another resolves to can change.
@@ -100,6 +103,7 @@ func (c Config) ListensOnlyOnLoopback() bool {
 	if c.Bind != "" {
 		hosts = []string{c.Bind}
 	}
+	hosts = append(hosts, c.listenerHosts(c.Binding)...)
 	return !slices.ContainsFunc(hosts, func(host string) bool { return !IsLoopback(host) })
 }
 

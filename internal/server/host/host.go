@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"tideline/internal/core/kafka/broker"
@@ -165,7 +166,7 @@ func connect(ctx context.Context, owner *loop, machine *machine, settings config
 	if machine.web != nil {
 		go web.Serve(ctx, machine.web, web.Options{
 			Cluster: settings.Cluster, Node: settings.ID, Keyring: machine.keyring, Hub: hub, Monitor: owner.monitor, Log: log,
-			Idle: settings.Limits.Idle(), Hosts: append(settings.Hosts(), settings.HTTPHosts...), IsRemoved: mesh.IsRemoved,
+			Idle: settings.Limits.Idle(), Hosts: slices.Concat(settings.Hosts(), settings.AdvertisedHosts(), settings.HTTPHosts), IsRemoved: mesh.IsRemoved,
 			Founding: &owner.founding, LatestFrame: owner.latestFrame.get,
 		})
 	}

@@ -64,7 +64,7 @@ func Certify(dir string, settings config.Config) error {
 	for _, dead := range settings.Security.Forebears {
 		template.URIs = append(template.URIs, forebearURI(dead))
 	}
-	hosts := slices.Concat(settings.Hosts(), settings.Security.Names)
+	hosts := slices.Concat(settings.Hosts(), settings.AdvertisedHosts(), settings.Security.Names)
 	slices.Sort(hosts)
 	for _, host := range slices.Compact(hosts) {
 		if ip := net.ParseIP(host); ip != nil {

@@ -37,6 +37,7 @@ func Enrol(dir, name string, settings config.Config) error {
 	files := config.Security{CA: AuthorityFile, Cert: name + ".crt", Key: name + ".key", Users: UsersFile}
 	if settings.Security != nil {
 		files.Forebears, files.Tokens = settings.Security.Forebears, settings.Security.Tokens
+		files.Certificates = settings.Security.Certificates
 	}
 	settings.Security = &files
 	path := filepath.Join(dir, name+".toml")

@@ -2,7 +2,7 @@
 //
 // There are two kinds of proof, and neither can pass for the other. A replica has a certificate from the cluster's
 // authority, which names its cluster and its ID. A client has a user's name and password, of which the replicas keep
-// only SCRAM verifiers. What a user may then do is for package access to say.
+// only SCRAM verifiers, or a token or a certificate that names a user. What a user may then do is for package access to say.
 //
 // A [Keyring] is one replica's copy of all this, kept up to date with its files and with the log.
 package security
@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"regexp"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,9 @@ type Keyring struct {
 	freshUntil atomic.Pointer[time.Time]
 	first      []*wire.User // Those of the file, as it was at the start.
 
+	hosts    []string       // Of its listeners, which its certificate must name.
+	nameRule *regexp.Regexp // Nil if the node takes no certificates as logins.
+
 	issuer *issuer       // Nil if the node takes no tokens.
 	logins atomic.Uint64 // See Logins.
 
@@ -49,12 +53,13 @@ type Keyring struct {
 }
 
 // texts are the files as they were read.
-type texts struct{ authorities, certificate, key, users string }
+type texts struct{ authorities, certificate, key, users, clients string }
 
 // contents are never changed in place.
 type contents struct {
 	texts       texts
 	authorities *x509.CertPool
+	clients     *clientAuthorities // Nil if there is no such file.
 	certificate tls.Certificate
 	expiry      time.Time
 }
@@ -65,13 +70,16 @@ func Open(settings config.Config) (*Keyring, error) {
 		return nil, nil
 	}
 	k := &Keyring{
-		self: Identity{settings.Cluster, settings.ID}, files: *settings.Security,
+		self: Identity{settings.Cluster, settings.ID}, files: *settings.Security, hosts: settings.AdvertisedHosts(),
 		pepper: randomBytes(32), hashing: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/8)),
 	}
 	k.current.Store(new(contents))
 	read, err := k.read()
 	if err == nil {
 		err = errors.Join(k.adopt(read), k.adoptFirstUsers(read.users))
+	}
+	if err == nil && k.files.Certificates != nil {
+		k.nameRule, err = k.files.Certificates.Rule()
 	}
 	if err == nil && k.files.Tokens != nil {
 		k.issuer, err = newIssuer(*k.files.Tokens)
@@ -97,9 +105,13 @@ func (k *Keyring) adoptFirstUsers(text string) error {
 func (k *Keyring) read() (read texts, err error) {
 	read = k.current.Load().texts
 	paths := []string{k.files.CA, k.files.Cert, k.files.Key, k.files.Users}
-	for i, text := range []*string{&read.authorities, &read.certificate, &read.key, &read.users} {
-		if content, readErr := input.ReadFile(paths[i]); readErr == nil {
-			*text = string(content)
+	if k.files.Certificates != nil {
+		paths = append(paths, k.files.Certificates.CA)
+	}
+	into := []*string{&read.authorities, &read.certificate, &read.key, &read.users, &read.clients}
+	for i, path := range paths {
+		if content, readErr := input.ReadFile(path); readErr == nil {
+			*into[i] = string(content)
 		} else {
 			err = errors.Join(err, readErr)
 		}
@@ -113,6 +125,10 @@ func (k *Keyring) adopt(read texts) error {
 	authorities, certificate, expiry, err := k.parseCertificates(read)
 	if err == nil {
 		next.authorities, next.certificate, next.expiry = authorities, certificate, expiry
+	}
+	if k.files.Certificates != nil {
+		clients, clientsErr := parseClientAuthorities(read.clients, k.files.Certificates.CA)
+		next.clients, err = cmp.Or(clients, next.clients), errors.Join(err, clientsErr)
 	}
 	k.current.Store(&next)
 	return err
@@ -130,6 +146,11 @@ func (k *Keyring) parseCertificates(read texts) (authorities *x509.CertPool, cer
 			expiry, err = trustedUntil(time.Now(), chain, authorities, x509.ExtKeyUsageServerAuth)
 			// A replica is its peers' client too.
 			err = cmp.Or(err, k.self.verify(chain, authorities, x509.ExtKeyUsageClientAuth), k.self.checkNamesAPredecessor(chain[0]))
+			for _, host := range k.hosts {
+				if err == nil && chain[0].VerifyHostname(host) != nil {
+					err = fmt.Errorf("it does not name %s, which a listener advertises", host)
+				}
+			}
 		}
 	}
 	if err != nil {

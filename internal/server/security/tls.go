@@ -251,6 +251,16 @@ func Trusting(path string) (*tls.Config, error) {
 	return &tls.Config{RootCAs: authorities}, nil
 }
 
+// Present has a client log in with a certificate. The files are read for each connection, since they may be renewed meanwhile.
+func Present(settings *tls.Config, certificatePath, keyPath string) error {
+	settings.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		pair, err := loadKeyPair(certificatePath, keyPath)
+		return &pair, err
+	}
+	_, err := settings.GetClientCertificate(nil)
+	return err
+}
+
 func loadKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
 	certificate, err := input.ReadFile(certificatePath)
 	key, keyErr := input.ReadFile(keyPath)

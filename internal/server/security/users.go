@@ -22,7 +22,7 @@ var errUnsure = errors.New("this node cannot check that login until it has heard
 // User is someone who has logged in.
 type User struct {
 	*account
-	expires time.Time // When the token with which they did runs out, or zero.
+	expires time.Time // When the token or certificate with which they did runs out, or zero.
 }
 
 // account is what all of a user's logins share, until it gets a new password or loses a right.
@@ -157,6 +157,9 @@ func Verdict(err error) (user, reason string, isVerdict bool) {
 	}
 	if _, is := errors.AsType[badToken](err); is {
 		return "", "bad token", true
+	}
+	if bad, is := errors.AsType[badCertificate](err); is {
+		return "", bad.Error(), true
 	}
 	return "", "no such user", errors.Is(err, ErrStranger)
 }

@@ -9,6 +9,7 @@ import (
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
 	"tideline/internal/net/queue"
+	"tideline/internal/server/config"
 	"tideline/internal/server/security"
 	"tideline/internal/server/traffic"
 )
@@ -22,6 +23,7 @@ type Session struct {
 	user           *security.User
 	protocol       traffic.Protocol
 	source         wire.Source
+	listener       *config.Listener // Nil at the node's own ports.
 	meter          *traffic.Meter
 	unwatch        func() bool
 	onEnd          func()
@@ -212,6 +214,9 @@ func (s *Session) Borrow(spent []wire.Message, mostBytes int) (replies []wire.Me
 	}
 	s.mutex.Unlock()
 	replies = s.censored(replies)
+	for i := 0; s.listener != nil && i < len(replies); i++ {
+		replies[i] = readdressed(s.listener, replies[i])
+	}
 	s.countReplies(replies)
 	return replies, open
 }

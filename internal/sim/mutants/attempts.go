@@ -27,7 +27,7 @@ func plansFor(bug bugs.Bug) string {
 
 func sweepFor(bug bugs.Bug) string {
 	switch bug.Area {
-	case "kafka", "cursors", "transactions", "users", "tickets", "erasures":
+	case "kafka", "cursors", "transactions", "users", "tickets", "erasures", "trail":
 		return "-sweep=kafka"
 	case "mistakes":
 		return "-sweep=mistakes"

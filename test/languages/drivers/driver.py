@@ -147,6 +147,8 @@ settings = json.loads(input())
 urls = settings.pop("urls")
 if "ca" in settings:
     settings["tls"] = ssl.create_default_context(cafile=settings.pop("ca"))
+if "cert" in settings:
+    settings["tls"].load_cert_chain(settings.pop("cert"), settings.pop("key"))
 if "token" in settings:
     settings["token"] = Path(settings["token"]).read_text
 if sys.argv[1] == "plain":

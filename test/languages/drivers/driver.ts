@@ -90,9 +90,10 @@ for await (const line of createInterface({ input: process.stdin })) {
   if (client) {
     void answer(client, JSON.parse(line));
   } else {
-    const { urls, ca, timeout, token, ...login } = JSON.parse(line);
+    const { urls, ca, cert, key, timeout, token, ...login } = JSON.parse(line);
     if (token) login.token = () => readFileSync(token, "utf8");
-    client = new Client(urls, { ...login, timeoutMs: timeout && timeout * 1000, tls: ca && { ca: readFileSync(ca) } });
+    const tls = ca && { ca: readFileSync(ca), cert: cert && readFileSync(cert), key: key && readFileSync(key) };
+    client = new Client(urls, { ...login, timeoutMs: timeout && timeout * 1000, tls });
   }
 }
 await client?.close();

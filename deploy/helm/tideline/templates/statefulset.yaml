@@ -19,7 +19,15 @@ spec:
   template:
     metadata:
       labels: {{- include "tideline.labels" . | nindent 8 }}
+      {{- with .Values.podAnnotations }}
+      annotations: {{- toYaml . | nindent 8 }}
+      {{- end }}
     spec:
+      {{- with .Values.serviceAccount }}
+      {{- if or .create .name }}
+      serviceAccountName: {{ default $.Release.Name .name }}
+      {{- end }}
+      {{- end }}
       terminationGracePeriodSeconds: 15
       automountServiceAccountToken: false
       enableServiceLinks: false

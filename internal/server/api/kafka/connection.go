@@ -79,7 +79,9 @@ func (d *door) admit(client net.Conn, done func()) {
 	login := &login{ctx: gate.Context(client), keyring: d.keyring, reader: reader, client: client, names: d.config.TopicNames}
 	var user *security.User
 	err := socket.AcceptHandshake(login.ctx, client)
-	if err == nil {
+	if err == nil && listenerOf(client).TakesCertificates() {
+		user, err = d.keyring.AuthenticateConnection(client)
+	} else if err == nil {
 		user, err = login.run()
 	}
 	if err == nil {
@@ -117,6 +119,7 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 		client.SetWriteDeadline(time.Now().Add(partingTimeout))
 	})
 	c.session.SetAddress(client.RemoteAddr().String())
+	c.session.SetListener(listenerOf(client))
 	c.session.ChargeReader(reader)
 	poll.ChargeTo(client, user.Name)
 	c.answerTo = new(atomic.Pointer[connection])

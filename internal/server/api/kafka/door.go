@@ -7,7 +7,7 @@
 // This package only moves bytes and keeps time. All that is decided is decided by the pure packages beneath it, which
 // the simulator drives too: protocol, broker and group, and in the core, state.
 //
-// With security, a connection gets its session only after a SASL login. The session then enforces the user's rights,
+// With security, a connection gets its session only after a login, by SASL or by its certificate. The session then enforces the user's rights,
 // as it does for every door, and a Conn only puts its refusals into Kafka's words.
 package kafka
 
@@ -20,7 +20,9 @@ import (
 	"time"
 
 	"tideline/internal/core/kafka/broker"
+	"tideline/internal/net/gate"
 	"tideline/internal/net/socket"
+	"tideline/internal/server/config"
 	"tideline/internal/server/security"
 	"tideline/internal/server/session"
 )
@@ -65,5 +67,7 @@ func Serve(
 	go socket.AcceptLasting(ctx, listener, log, d.admit)
 	d.groups.run(ctx)
 }
+
+func listenerOf(client net.Conn) *config.Listener { return gate.LabelOf[*config.Listener](client) }
 
 func (d *door) now() time.Duration { return time.Since(d.began) }

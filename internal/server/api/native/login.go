@@ -10,14 +10,16 @@ import (
 	"tideline/internal/core/wire"
 	"tideline/internal/net/gate"
 	"tideline/internal/net/socket"
+	"tideline/internal/server/config"
 	"tideline/internal/server/security"
 	"tideline/internal/server/session"
 	"tideline/internal/server/traffic"
 )
 
 var (
-	errNoTLS   = errors.New("this replica takes only TLS: give the client the cluster's authority, a user and a password")
-	errNoLogin = errors.New("this replica needs a user and a password, or a token, of under 4 KiB")
+	errNoTLS      = errors.New("this replica takes only TLS: give the client the cluster's authority, a user and a password")
+	errNoLogin    = errors.New("this replica needs a user and a password, or a token, of under 4 KiB")
+	errOtherLogin = errors.New("this listener takes a certificate as the login, and no password or token")
 )
 
 // admit returns who has connected, or else nil, having told them why not.
@@ -34,7 +36,7 @@ func admit(connection net.Conn, reader *socket.Reader, keyring *security.Keyring
 	answerOn, code := connection, wire.Unauthenticated
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 		answerOn, err = plain.Conn, errNoTLS
-	} else if err != errNoLogin && !errors.Is(err, security.ErrStranger) {
+	} else if err != errNoLogin && err != errOtherLogin && !errors.Is(err, security.ErrStranger) {
 		code = wire.Busy // Only a verdict on the credentials may make a client give up.
 	}
 	gate.Complain(connection, err)
@@ -54,6 +56,12 @@ func identify(connection net.Conn, reader *socket.Reader, keyring *security.Keyr
 	length, err := reader.Length()
 	if err != nil {
 		return nil, err
+	}
+	if gate.LabelOf[*config.Listener](connection).TakesCertificates() {
+		if start, _ := reader.Peek(min(length, wire.MessageHeaderBytes+1)); wire.BeginsLogin(start) {
+			return nil, errOtherLogin
+		}
+		return keyring.AuthenticateConnection(connection)
 	}
 	if length > gate.LoginBytes {
 		return nil, errNoLogin

@@ -10,8 +10,10 @@ import (
 
 	"tideline/internal/core/base/prefetch"
 	"tideline/internal/core/wire"
+	"tideline/internal/net/gate"
 	"tideline/internal/net/poll"
 	"tideline/internal/net/socket"
+	"tideline/internal/server/config"
 	"tideline/internal/server/security"
 	"tideline/internal/server/session"
 	"tideline/internal/server/traffic"
@@ -39,6 +41,7 @@ func converse(connection net.Conn, reader *socket.Reader, user *security.User, h
 		connection.SetWriteDeadline(time.Now().Add(partingTimeout))
 	})
 	client.SetAddress(connection.RemoteAddr().String())
+	client.SetListener(gate.LabelOf[*config.Listener](connection))
 	client.ChargeReader(reader)
 	poll.ChargeTo(connection, user.Name)
 	poll.NeverWait(connection)

@@ -14,6 +14,7 @@ import (
 	"tideline/internal/core/trail"
 	"tideline/internal/core/wire"
 	"tideline/internal/net/gate"
+	"tideline/internal/server/config"
 	"tideline/internal/server/security"
 	"tideline/internal/server/session"
 	"tideline/internal/server/traffic"
@@ -55,6 +56,9 @@ func (v *visit) connection() net.Conn {
 	return connection
 }
 
+// listener is nil at the node's own port.
+func (v *visit) listener() *config.Listener { return gate.LabelOf[*config.Listener](v.connection()) }
+
 // admit is the one place where a request is authenticated.
 func (v *visit) admit(openTo audience) error {
 	// Otherwise any page that a user opens could make their browser append.
@@ -65,7 +69,7 @@ func (v *visit) admit(openTo audience) error {
 	if v.Keyring == nil {
 		return v.admitWithoutSecurity(openTo)
 	}
-	if openTo == usersAndPeers && v.Keyring.IsPeer(v.request.TLS, v.IsRemoved) {
+	if openTo == usersAndPeers && v.listener() == nil && v.Keyring.IsPeer(v.request.TLS, v.IsRemoved) {
 		v.user = security.Peer
 		return v.enter(openTo)
 	}
@@ -150,7 +154,12 @@ func (v *visit) offersLogin() bool {
 }
 
 func (v *visit) logIn() (err error) {
-	if name, password, given := v.request.BasicAuth(); given {
+	if v.listener().TakesCertificates() {
+		if v.offersLogin() { // Or it would act as another user than it meant to.
+			return refuse(wire.Unauthenticated, "this listener takes a certificate as the login, and no password or token")
+		}
+		v.user, err = v.Keyring.AuthenticateCertificate(v.request.TLS)
+	} else if name, password, given := v.request.BasicAuth(); given {
 		v.user, err = v.Keyring.Authenticate(gate.Context(v.connection()), name, password)
 	} else if token, given := v.token(v.request); given {
 		v.user, err = v.Keyring.AuthenticateToken(gate.Context(v.connection()), token)
@@ -169,6 +178,9 @@ func (v *visit) logIn() (err error) {
 }
 
 func (v *visit) challenge(detail string) error {
+	if v.listener().TakesCertificates() { // A browser would ask for a password.
+		return refuse(wire.Unauthenticated, "%s", detail)
+	}
 	v.response.Header().Set("WWW-Authenticate", `Basic realm="Tideline", charset="UTF-8"`)
 	if v.Keyring.TakesTokens() {
 		v.response.Header().Add("WWW-Authenticate", `Bearer realm="Tideline"`)

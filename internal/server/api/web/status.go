@@ -106,7 +106,9 @@ func (v *visit) status() error {
 	if err != nil {
 		return err
 	}
-	return v.reply(statusOf(s))
+	told := *s // The live page calls the other nodes itself, so the session leaves their own addresses.
+	told.Members, told.Relays = v.listener().Members(s.Members), v.listener().Members(s.Relays)
+	return v.reply(statusOf(&told))
 }
 
 func statusOf(s *wire.Status) *statusReply {
