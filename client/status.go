@@ -48,6 +48,7 @@ type ReplicaStatus struct {
 	MissingBytes uint64 // About how much older log it has yet to fill in or repair.
 	Unfound      []Loss // The parts of that which it has looked for everywhere, in vain.
 	FirstLocal   uint64 // It has dropped the segments before this one.
+	OpenSegment  uint64 // Its committed log ends in this one.
 	Archived     uint64 // The archive holds the segments before this one.
 	Room         DiskRoom
 	DiskFull     bool
@@ -104,7 +105,7 @@ func replicaStatusOf(s *wire.Status) *ReplicaStatus {
 		Log: s.Log().String(), Run: s.Run, commit: s.Commit, savedCommit: s.SavedCommit, erasureNumbers: s.ErasureNumbers,
 		Cluster: s.Cluster.String(), ID: int(s.Node), Role: s.Role.String(), Standing: s.Standing.String(),
 		Term: uint64(s.Term), Leader: int(s.Leader), Entries: uint64(s.Entries), Streams: s.Streams, Clients: s.Clients,
-		MissingBytes: s.MissingBytes, FirstLocal: uint64(s.FirstLocal), Archived: uint64(s.Archived),
+		MissingBytes: s.MissingBytes, FirstLocal: uint64(s.FirstLocal), OpenSegment: uint64(s.Commit.Segment()), Archived: uint64(s.Archived),
 		DiskFull: s.DiskFull, DiskRationed: s.DiskRationed, Formatting: s.Formatting, Unconfirmed: s.Unconfirmed, UsersDigest: s.UsersDigest,
 		AnchorSharesDevice: s.AnchorSharesDevice, NoMemoryMark: s.NoMemoryMark, relayDisks: s.RelayDisks, held: s.Held,
 		relayRoll: s.RelayRoll, Release: s.Release.Name, NewestFormat: int(s.Release.Newest), Format: int(s.Format),

@@ -34,14 +34,19 @@ type Store struct {
 	bytesPerSecond float64
 }
 
-// Start serves objects that it keeps beneath a directory.
-func Start(dir string, delay time.Duration, bytesPerSecond float64) (*Store, error) {
+// New makes one that keeps its objects beneath a directory, and has no Server.
+func New(dir string, delay time.Duration, bytesPerSecond float64) (*Store, error) {
 	s := &Store{dir: dir, delay: delay, bytesPerSecond: bytesPerSecond}
-	if err := os.Mkdir(s.Objects(), 0o700); err != nil {
-		return nil, err
+	return s, os.Mkdir(s.Objects(), 0o700)
+}
+
+// Start serves one on loopback.
+func Start(dir string, delay time.Duration, bytesPerSecond float64) (*Store, error) {
+	s, err := New(dir, delay, bytesPerSecond)
+	if err == nil {
+		s.Server = httptest.NewServer(s)
 	}
-	s.Server = httptest.NewServer(s)
-	return s, nil
+	return s, err
 }
 
 // Objects is the directory with a file for each.
@@ -62,7 +67,7 @@ type exchange struct {
 
 func (s *Store) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	e := exchange{response, s, request, time.Now()}
-	key := strings.TrimPrefix(request.URL.Path, "/"+bucket+"/")
+	key := keyOf(request)
 	path := filepath.Join(s.Objects(), url.PathEscape(key))
 	e.Header().Set("ETag", `"0"`)
 	switch {
@@ -164,13 +169,7 @@ func (e exchange) get(path string) {
 }
 
 func (e exchange) list() {
-	type object struct{ Key string }
-	var page struct {
-		XMLName               xml.Name `xml:"ListBucketResult"`
-		IsTruncated           bool
-		NextContinuationToken string
-		Contents              []object
-	}
+	var page listing
 	query := e.request.URL.Query()
 	after := cmp.Or(query.Get("continuation-token"), query.Get("start-after"))
 	files, _ := os.ReadDir(e.store.Objects())
@@ -179,11 +178,25 @@ func (e exchange) list() {
 			page.Contents = append(page.Contents, object{key})
 		}
 	}
-	slices.SortFunc(page.Contents, func(a, b object) int { return cmp.Compare(a.Key, b.Key) })
-	most, _ := strconv.Atoi(query.Get("max-keys"))
-	if most = cmp.Or(most, 1000); len(page.Contents) > most {
-		page.IsTruncated, page.NextContinuationToken, page.Contents = true, page.Contents[most-1].Key, page.Contents[:most]
-	}
+	page.cut(query)
 	e.await(0)
 	xml.NewEncoder(e).Encode(page)
+}
+
+type object struct{ Key string }
+
+type listing struct {
+	XMLName               xml.Name `xml:"ListBucketResult"`
+	IsTruncated           bool
+	NextContinuationToken string
+	Contents              []object
+}
+
+// cut sorts the keys, and leaves a page of them.
+func (l *listing) cut(query url.Values) {
+	slices.SortFunc(l.Contents, func(a, b object) int { return cmp.Compare(a.Key, b.Key) })
+	most, _ := strconv.Atoi(query.Get("max-keys"))
+	if most = cmp.Or(most, 1000); len(l.Contents) > most || l.IsTruncated {
+		l.IsTruncated, l.NextContinuationToken, l.Contents = true, l.Contents[most-1].Key, l.Contents[:most]
+	}
 }

@@ -67,9 +67,8 @@ type placement struct {
 	digest uint64
 }
 
-func (c *Checker) place(entry *Entry, content uint64) {
-	stamp, ok := ReadStamp(c.seed, &entry.Record)
-	stamp.Due = 0
+func (c *Checker) place(entry *Brief) {
+	stamp, ok := entry.Stamp, entry.IsStamped
 	at := &c.current
 	if !ok || at.sent == nil || stamp != at.stamp {
 		c.closeAppend()
@@ -82,7 +81,7 @@ func (c *Checker) place(entry *Entry, content uint64) {
 			return
 		}
 	}
-	at.digest = at.sent.extend(at.digest, content, entry.Time)
+	at.digest = at.sent.extend(at.digest, entry.Content, entry.Time)
 	if at.stamp.Part++; at.stamp.Part == at.sent.Entries {
 		if at.digest != at.sent.Digest {
 			c.verdict.fail(Unaltered, "%s, at index %d, is not what was sent", at.writer.describe(stamp.Append), at.index)
@@ -109,7 +108,7 @@ func (c *Checker) closeAppend() {
 }
 
 // openAppend makes every check that belongs to an append's first entry.
-func (c *Checker) openAppend(entry *Entry, stamp Stamp) bool {
+func (c *Checker) openAppend(entry *Brief, stamp Stamp) bool {
 	m, id := c.machines[stamp.Machine], stamp.Append
 	writer, seen := m.history.Writers[stamp.Writer], &m.writers[stamp.Writer]
 	sent := writer.At(id)
@@ -142,7 +141,7 @@ func (c *Checker) openAppend(entry *Entry, stamp Stamp) bool {
 	return true
 }
 
-func (c *Checker) checkAnswer(entry *Entry, writer *Writer, id AppendID) {
+func (c *Checker) checkAnswer(entry *Brief, writer *Writer, id AppendID) {
 	switch sent := writer.At(id); {
 	case sent.Outcome() == Refused:
 		c.verdict.fail(NeverRefused, "%s was refused at %v, and is at index %d", writer.describe(id), sent.Ended, entry.Index)
@@ -152,7 +151,7 @@ func (c *Checker) checkAnswer(entry *Entry, writer *Writer, id AppendID) {
 	}
 }
 
-func (c *Checker) checkTerms(entry *Entry, writer *Writer, id AppendID, ordinal wire.Sequence) {
+func (c *Checker) checkTerms(entry *Brief, writer *Writer, id AppendID, ordinal wire.Sequence) {
 	terms := writer.Terms[id]
 	for _, condition := range terms.Conditions {
 		if next := c.stream(condition.Stream).next; next != condition.NextOffset {

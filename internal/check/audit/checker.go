@@ -75,6 +75,12 @@ func Check(history *History, log []Entry, copies ...*Read) Verdict {
 
 // Next takes the log's next entry.
 func (c *Checker) Next(entry *Entry) {
+	brief := BriefOf(c.seed, entry)
+	c.NextBrief(&brief)
+}
+
+// NextBrief is Next for an entry that was read elsewhere.
+func (c *Checker) NextBrief(entry *Brief) {
 	c.passMarks()
 	in := c.latest
 	if in == nil || in.name != entry.Stream {
@@ -90,13 +96,12 @@ func (c *Checker) Next(entry *Entry) {
 		c.verdict.fail(Dense, "index %d has offset %d of stream %q, where %d should be",
 			entry.Index, entry.Offset, entry.Stream, in.next)
 	}
-	content := contentDigest(entry.Stream, &entry.Record)
 	if in.foreign {
 		c.closeAppend()
 	} else {
-		c.place(entry, content)
+		c.place(entry)
 	}
-	tally := tallyOf(entry, content)
+	tally := tallyOf(entry.Content, entry.Index, entry.Offset, entry.Time)
 	c.next, c.total = entry.Index+1, c.total.plus(tally)
 	in.next, in.tally = entry.Offset+1, in.tally.plus(tally)
 }

@@ -18,6 +18,24 @@ type Entry struct {
 	wire.Record
 }
 
+// Brief is all that the checker needs of an entry.
+type Brief struct {
+	Index     wire.Index
+	Stream    string
+	Offset    wire.Offset
+	Time      int64
+	Content   uint64 // A digest.
+	Stamp     Stamp  // Without its Due.
+	IsStamped bool
+}
+
+// BriefOf takes the run's seed.
+func BriefOf(seed uint64, entry *Entry) Brief {
+	stamp, isStamped := ReadStamp(seed, &entry.Record)
+	stamp.Due = 0
+	return Brief{entry.Index, entry.Stream, entry.Offset, entry.Time, contentDigest(entry.Stream, &entry.Record), stamp, isStamped}
+}
+
 // StampBytes is the size of a Stamp. If a value is shorter, the rest of the stamp becomes the entry's key.
 const StampBytes = 16
 
@@ -122,8 +140,8 @@ func nullableDigest(data []byte) uint64 {
 // subtracted over ranges and still pin down the order.
 type Tally struct{ Count, Digest uint64 }
 
-func tallyOf(entry *Entry, content uint64) Tally {
-	return Tally{1, chain(chain(chain(content, uint64(entry.Index)), uint64(entry.Offset)), uint64(entry.Time))}
+func tallyOf(content uint64, index wire.Index, offset wire.Offset, time int64) Tally {
+	return Tally{1, chain(chain(chain(content, uint64(index)), uint64(offset)), uint64(time))}
 }
 
 func (t Tally) plus(other Tally) Tally  { return Tally{t.Count + other.Count, t.Digest + other.Digest} }

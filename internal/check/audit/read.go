@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
 
 	"tideline/internal/core/wire"
@@ -41,7 +42,7 @@ func (r *Read) Deliver(entry *Entry) error {
 	}
 	broken := r.follow(entry)
 	r.Next, r.Offset = max(r.Next, entry.Index+1), entry.Offset+1
-	r.Seen = r.Seen.plus(tallyOf(entry, contentDigest(entry.Stream, &entry.Record)))
+	r.Seen = r.Seen.plus(tallyOf(contentDigest(entry.Stream, &entry.Record), entry.Index, entry.Offset, entry.Time))
 	if broken == nil {
 		return nil
 	}
@@ -49,6 +50,11 @@ func (r *Read) Deliver(entry *Entry) error {
 		r.Broken = broken
 	}
 	return broken
+}
+
+// Extend adds a read of the whole log that began where this one ended.
+func (r *Read) Extend(rest *Read) {
+	r.Next, r.Seen, r.Broken = rest.Next, r.Seen.plus(rest.Seen), cmp.Or(r.Broken, rest.Broken)
 }
 
 // Reach records that the reader was told it has everything before this index.

@@ -106,7 +106,7 @@ func (s *StreamChecker) Next(entry *Entry) {
 		verdict.fail(Dense, "stream %q has offset %d where %d should be", entry.Stream, entry.Offset, in.next)
 	}
 	content := contentDigest(entry.Stream, &entry.Record)
-	in.next, in.tally = entry.Offset+1, in.tally.plus(tallyOf(entry, content))
+	in.next, in.tally = entry.Offset+1, in.tally.plus(tallyOf(content, entry.Index, entry.Offset, entry.Time))
 	verdict.Entries++
 	if stamp, ok := ReadStamp(s.checker.seed, &entry.Record); ok && s.checker.known(stamp) {
 		s.place(in, entry, stamp, content)

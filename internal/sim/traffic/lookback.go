@@ -16,9 +16,11 @@ import (
 // looker reads the trimmer's topic backward, and looks up its keys. Two of them share what they remember, as a door's requests do.
 type looker struct {
 	*client
-	keys     *lookback.Keys
+	door     *lookupDoor
 	keyCount int
 }
+
+type lookupDoor struct{ keys *lookback.Keys }
 
 type noLock struct{}
 
@@ -26,15 +28,11 @@ func (noLock) Lock()   {}
 func (noLock) Unlock() {}
 
 func (t *Traffic) startLookers(keyCount int) {
-	var keys *lookback.Keys
+	door := new(lookupDoor)
 	for number := range 2 {
-		l := &looker{client: t.newClient("looker", number), keyCount: keyCount}
-		if keys == nil {
-			keys = lookback.NewKeys(noLock{}, chance.Scale(l.random, 16, 1000))
-		}
-		l.keys = keys
+		l := &looker{client: t.newClient("looker", number), door: door, keyCount: keyCount}
 		l.restart("")
-		repeat(l.client, 24, l.look)
+		repeat(l.client, 12, l.look)
 	}
 }
 
@@ -43,8 +41,11 @@ func (l *looker) look(then func()) {
 		l.walk(then)
 		return
 	}
+	if l.door.keys == nil || l.random.OneIn(8) { // It has restarted.
+		l.door.keys = lookback.NewKeys(noLock{}, chance.Scale(l.random, 16, 1000))
+	}
 	key := fmt.Append(nil, "key", l.random.Below(l.keyCount+1))
-	lookup := l.keys.Lookup(ledger.TrimmedTopic, key, wire.Batch.Expand)
+	lookup := l.door.keys.Lookup(ledger.TrimmedTopic, key, wire.Batch.Expand)
 	l.search(lookup, wire.Forever, then, func(end wire.Index) {
 		var answer *audit.Entry
 		if lookup.Found != nil {

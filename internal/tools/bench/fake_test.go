@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -13,6 +14,8 @@ import (
 	"tideline/internal/core/wire"
 	"tideline/internal/tools/bench/report"
 	"tideline/internal/tools/bench/workload"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // fake is a log in memory that can tell a lie, to show that the benchmark records enough for the audit to catch it.
@@ -176,5 +179,39 @@ func TestClientsDoAsTheirKeysSay(t *testing.T) {
 	}
 	if stalled := f.Groups[5]; stalled.Overall || stalled.Worst < 250 {
 		t.Errorf("the readers that stall have %+v", stalled)
+	}
+}
+
+func TestLiesFailTheAuditOfARunInParts(t *testing.T) {
+	const parts = 3
+	for lie, want := range map[string]audit.Promise{"": "", "lose": audit.Durable, "differ": audit.CopiesAgree, "alter": audit.OneOrder} {
+		t.Run(lie, func(t *testing.T) {
+			t.Parallel()
+			system, ports := &fake{lie: lie, offsets: make(map[string]wire.Offset)}, localtest.Get(local.ReservePorts())(t)
+			defer ports.Release()
+			w := localtest.Get(workload.Parse([]byte(small)))(t)
+			var verdict audit.Verdict
+			var running sync.WaitGroup
+			for number := 1; number <= parts; number++ {
+				running.Go(func() {
+					r := &run{workload: w, seed: 1, console: &console{out: io.Discard}, system: system, part: Part{number, parts}}
+					defer r.meeting.leave("")
+					err := r.meeting.gather(t.Context(), func(error) {}, fmt.Sprint("127.0.0.1:", ports.First), hello{Part: r.part})
+					if err == nil && number == 1 {
+						verdict, err = r.play(t.Context())
+					} else if err == nil {
+						_, err = r.play(t.Context())
+					}
+					if err != nil {
+						t.Errorf("part %d: %v", number, err)
+					}
+				})
+			}
+			running.Wait()
+			isFound := slices.ContainsFunc(verdict.Violations, func(v *audit.Violation) bool { return v.Promise == want })
+			if lie == "" && !verdict.OK() || lie != "" && !isFound || verdict.Copies != 3 {
+				t.Errorf("want broken promise %q, got %d copies and: %v", want, verdict.Copies, verdict.Err())
+			}
+		})
 	}
 }

@@ -33,6 +33,9 @@ func (r *run) audit(ctx context.Context) (audit.Verdict, error) {
 		return r.auditByOffset(ctx, histories)
 	}
 	checker := audit.NewChecker(r.scope, histories...)
+	if r.part.count() > 1 {
+		return r.auditSlices(ctx, checker, last)
+	}
 	var copies []*audit.Read
 	var read atomic.Int64
 	total := max(int64(last-r.scope.From)*int64(len(r.holders())), 1)
@@ -46,7 +49,7 @@ func (r *run) audit(ctx context.Context) (audit.Verdict, error) {
 			own := audit.NewRead(fmt.Sprintf("replica %d", id), nil, r.scope.From)
 			copies, visit = append(copies, own), func(entry *audit.Entry) { _ = own.Deliver(entry) }
 		}
-		group.Go(func() error { return r.readCopy(ctx, id, last, &read, visit) })
+		group.Go(func() error { return r.readCopy(ctx, id, r.scope.From, last, &read, visit) })
 	}
 	if err := group.Wait(); err != nil {
 		return audit.Verdict{}, err
@@ -68,12 +71,12 @@ func (r *run) findEnd(ctx context.Context) (wire.Index, error) {
 	return max(sighting.End, r.scope.From), nil
 }
 
-// readCopy visits one replica's entries up to an index, and goes on from where it was if the replica is not ready.
-func (r *run) readCopy(ctx context.Context, id wire.NodeID, until wire.Index, read *atomic.Int64,
+// readCopy visits one replica's entries between two indexes, and goes on from where it was if the replica is not ready.
+func (r *run) readCopy(ctx context.Context, id wire.NodeID, from, until wire.Index, read *atomic.Int64,
 	visit func(*audit.Entry)) error {
 	client := r.system.Connect(Placement{})
 	defer client.Close()
-	for next, advanced := r.scope.From, r.now(); next < until; {
+	for next, advanced := from, r.now(); next < until; {
 		reached, err := readSome(ctx, client, Query{From: next, Until: until, Replica: id}, read, visit)
 		if reached < until && ctx.Err() == nil {
 			r.say("the read of replica %d's copy stopped at index %d, and will go on: %v", id, reached, err)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"tideline/internal/core/wire"
@@ -22,6 +23,8 @@ const gatherPatience = 5 * time.Minute
 //	                 <-   Plan
 //	(empty)          <->  (empty)          twice: all have prefilled, and all are ready, which starts the clocks
 //	Record           ->
+//	                 <-   Slicing          unless the log has no indexes
+//	Slice            ->
 //	                 <-   Passed
 //
 // Either may send a Failure at any time, which ends the run everywhere.
@@ -29,6 +32,8 @@ type note struct {
 	Hello   *hello
 	Plan    *plan
 	Record  *record
+	Slicing *slicing
+	Slice   *slice
 	Passed  bool
 	Failure string
 }
@@ -122,6 +127,7 @@ func (m *meeting) host(ctx context.Context, addr string, me hello) error {
 		}
 		met[link.number] = true
 	}
+	slices.SortFunc(m.links, func(a, b *partLink) int { return a.number - b.number })
 	return nil
 }
 
@@ -157,7 +163,7 @@ func (l *partLink) listen(ctx context.Context, abort context.CancelCauseFunc) {
 		case <-ctx.Done():
 			return
 		}
-		if next.Passed || next.Record != nil {
+		if next.Passed {
 			return
 		}
 	}

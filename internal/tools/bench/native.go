@@ -67,6 +67,7 @@ func (n *native) Inspect(ctx context.Context, replica wire.NodeID) (ReplicaView,
 	return ReplicaView{
 		Leads: status.Role == wire.Leader.String(), Term: wire.Term(status.Term), Entries: wire.Index(status.Entries),
 		MissingBytes: status.MissingBytes, Trusted: status.Standing == wire.Proven.String(), Formatting: status.Formatting,
+		FirstLocal: status.FirstLocal, OpenSegment: status.OpenSegment,
 	}, nil
 }
 

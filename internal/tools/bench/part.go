@@ -75,7 +75,7 @@ func (r *run) ownFigures() report.Part {
 	return part
 }
 
-// handIn sends this part's record to the first, and waits for the verdict.
+// handIn sends this part's record to the first, reads its slice of the log, and waits for the verdict.
 func (r *run) handIn(ctx context.Context) error {
 	r.setProgress(func() string { return "waiting for the first part's audit" })
 	own := &record{History: r.history, Generator: r.ownFigures()}
@@ -85,7 +85,17 @@ func (r *run) handIn(ctx context.Context) error {
 	if err := r.meeting.tell(note{Record: own}); err != nil {
 		return err
 	}
-	_, err := r.meeting.hear(ctx)
+	notes, err := r.meeting.hear(ctx)
+	if err != nil || notes[0].Slicing == nil {
+		return err
+	}
+	read, err := r.readSlice(ctx, notes[0].Slicing)
+	if err == nil {
+		err = r.meeting.tell(note{Slice: read})
+	}
+	if err == nil {
+		_, err = r.meeting.hear(ctx)
+	}
 	return err
 }
 

@@ -116,4 +116,6 @@ type ReplicaView struct {
 	MissingBytes uint64
 	Trusted      bool // It votes and answers readers.
 	Formatting   bool
+	// It has dropped the segments before FirstLocal, and its committed log ends in OpenSegment.
+	FirstLocal, OpenSegment uint64
 }
