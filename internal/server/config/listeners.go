@@ -198,7 +198,7 @@ func (c Config) checkPort(door string, port *Port, takesCertificates bool) error
 		}
 		taken[address] = id
 	}
-	if _, number, err := net.SplitHostPort(withID(port.Bind, c.ID)); port.Bind != "" && (err != nil || checkAddress("", "host:"+number) != nil) {
+	if _, number, err := net.SplitHostPort(c.Binding(port)); port.Of(c.ID) != "" && (err != nil || checkAddress("", "host:"+number) != nil) {
 		return fmt.Errorf("the key %s.bind needs a host:port, not %q", door, port.Bind)
 	}
 	return nil

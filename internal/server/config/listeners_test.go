@@ -20,6 +20,11 @@ func TestAListenerGivesEachNodeAnAddress(t *testing.T) {
 	if err := c.Check(); err != nil || c.Binding(port) != "localhost:9094" {
 		t.Errorf("it binds %s: %v", c.Binding(port), err)
 	}
+	edge := withListener(Listener{Name: "outside", Kafka: &Port{Advertise: "kafka:{9090+id}", Bind: "localhost:{9090+id}"}})
+	edge.ID = 100_001
+	if err := edge.checkListeners(); err != nil {
+		t.Errorf("a node that is not on the listener got %v", err)
+	}
 	for id, want := range map[wire.NodeID]string{1: "kafka-1.example:9091", 2: "other:1", 7: "kafka-7.example:9097", 1001: "", 1002: "relay:1"} {
 		if got := port.Of(id); got != want {
 			t.Errorf("node %d is at %q, want %q", id, got, want)
