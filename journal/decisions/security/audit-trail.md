@@ -47,7 +47,20 @@ With an event for each user, a file of 10,000 waited for a frame that could neve
 A node reports at most 33 events in 5 seconds, which is under 200 MB a day at about 300 bytes each. A token bucket was considered, but under a flood it drops the one denial that matters with the rest.
 A table that counts alike ones together, and gives no user over half of its places, keeps it. A report whose outcome is unknown is not sent again, so a count can be too low and never too high.
 
+## Cost
+
+One replica on two cores of a crowded 32-vCPU VM, on tmpfs, before and after, three times in turn. The noise is larger than most differences.
+
+| | before | after |
+| --- | --- | --- |
+| 300 topics, created one at a time by Kafka | 0.41 to 0.55 s | 0.28 to 0.43 s |
+| 10,000 in one request | 0.57 to 0.65 s, and 103 to 187 ms of processor | 0.50 to 0.64 s, and 169 to 211 ms |
+| `BenchmarkHarrowgate` of the fan-out stage, for each message | 1.7 to 2.2 µs | 1.8 to 2.1 µs |
+
+Two of the scenarios of a deletion on full disks pass 24 seeds each with the trail, as they do without.
+
 ## The simulator
 
 The ledger derives the events that are due from each committed command, by code of its own, and requires them in the same frame and no others. It also fails on a password's key or an entry's key in an event, and on any event before the upgrade is finalized.
 Its first check for keys matched the topic `keyed`, and a deferred second check hid that behind "lacks the events", which sent the search to the leader's idea of the format for a while.
+The notice `audited` first went in the list that every sweep must reach. Plans draw from that list too, so 7 of 16 seeds without users changed, which a comparison of trace hashes showed.

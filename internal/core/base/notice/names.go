@@ -123,12 +123,15 @@ func Alarms() []Name {
 // OfCleaner lists the names that only a log with removals reaches, as the default plans' logs do not.
 func OfCleaner() []Name { return []Name{StreamCompacted, LogCollected, ErasureFinished} }
 
+// OfUsers lists those that only a cluster with users reaches.
+func OfUsers() []Name { return []Name{Audited} }
+
 // All lists every other name.
 func All() []Name {
 	return []Name{
 		ElectionStarted, ElectionWon, ElectionWonByAll, ElectionUnconfirmed, BetterLogAwaited, Waiting, ResumeOrdered, LeaderFound,
 		LeaderLostQuorum, LeaderStuck, LeaderChallenged, HandoverStarted, HandoverForDisk, HandoverAbandoned,
-		MembershipChanged, MembershipUndone, Audited, SourceFound, ReadShared, LateReadShared,
+		MembershipChanged, MembershipUndone, SourceFound, ReadShared, LateReadShared,
 
 		SuffixTruncated, TruncatedWhileWriting, CommittedAheadOfDisk, RetryMetUncommitted, RetryMetCommitted,
 		RetryBeyondWindow, WriteForwarded, WriteAbandoned, ClientExpired, StateLent, DecidedWithoutState,
