@@ -339,8 +339,9 @@ func (re *rehearsals) compareServed(batches []wire.Delivery, stream string, olde
 		case ledger.IsTrimmable(want.Stream):
 			_ = want.Batch.Records(func(record wire.Record) { // It was parsed as it committed.
 				mayLack, mustLack := re.ledger.Cleaning.RescuedFate(want.Stream, offset, owed)
-				mayLack = mayLack || re.ledger.HasExpiredAt(want.Stream, offset, end, since)
-				if served, isServed := records[index]; isServed && mustLack {
+				_, isServed := records[index]
+				mayLack = mayLack || !isServed && re.ledger.HasExpiredAt(want.Stream, offset, end, since, batches)
+				if served := records[index]; isServed && mustLack {
 					wrong = fmt.Errorf("has brought back index %d", index)
 				} else if index < owed && (isServed || !mayLack) && (!isServed || !reflect.DeepEqual(served, record)) {
 					wrong = fmt.Errorf("lacks the entry at index %d", index)

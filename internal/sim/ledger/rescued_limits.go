@@ -14,7 +14,8 @@ type pastSettings struct {
 
 // HasExpiredAt reports whether retention gives an entry up, in a log that ends at a position and has since run for a while. A cluster
 // that is rescued from there goes by that, though the original may have changed the settings before it got round to the trim.
-func (l *Ledger) HasExpiredAt(stream string, offset wire.Offset, end wire.Position, since time.Duration) bool {
+// The batches that the rescue kept beyond the committed log count towards the partition's size.
+func (l *Ledger) HasExpiredAt(stream string, offset wire.Offset, end wire.Position, since time.Duration, served []wire.Delivery) bool {
 	var settings map[string]string
 	for _, past := range l.removals.past {
 		if past.since <= end {
@@ -25,6 +26,11 @@ func (l *Ledger) HasExpiredAt(stream string, offset wire.Offset, end wire.Positi
 	for _, later := range entries[offset+1:] {
 		if later.Index < kept {
 			bytes += later.bytesAt(end)
+		}
+	}
+	for _, batch := range served {
+		if batch.Stream == stream && batch.Index >= kept {
+			bytes += len(batch.Batch)
 		}
 	}
 	return !isShipment(stream) && l.givesUp(settings, l.Now()-entries[offset].savedAt+since, bytes)
