@@ -1858,7 +1858,7 @@ No limit or seed of an older fault test was changed to make it pass, except the 
 | --- | --- | --- |
 | `deletion-on-full-disks-and-an-election` | It got memory marks after seed 12 failed, so its crash is no reboot. | **Looser, to pass.** That failure is real, and is room-6. Its plan is kept in the journal, but no marked test runs it. |
 | The two other `deletion-on-full-disks` scenarios | Before their first commit they were given fewer other writers, beside fixes to the system. | **Looser, to pass.** What they no longer meet is room-2, which has a marked test. |
-| `removal-never-rests` | Before its first commit, its rescue moved from mid-load to after convergence. | Narrower. The judge was wrong, and was avoided, not mended. So this scenario rescues no carried topic under load. |
+| `removal-never-rests` | Before its first commit, its rescue moved from mid-load to after convergence. | Narrower. The judge was wrong, and was avoided, not mended. So this scenario rescues no carried topic under load. **Put back:** it now rescues both under load and afterwards. The judge counts the uncommitted batches that a rescue kept towards `retention.bytes`, as the new cluster must. 150 seeds pass. |
 | `leftover-beyond-a-torn-tail` | It waits for admissions before each of four handovers. | As strict. The faults, limits and expectations stay. |
 | The round `unsealed-resume` | It blanks the floor records too. | As strict. Without that the resume is refused, and the round tests nothing. |
 

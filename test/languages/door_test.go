@@ -2,10 +2,12 @@ package languages
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
@@ -19,7 +21,7 @@ import (
 func urlOf(node *local.Node) string { return "http://" + node.Config.HTTP }
 
 // ask returns the answer's body. A request that has one of its own is in CBOR.
-func ask(t *testing.T, node *local.Node, path string, body []byte) string {
+func ask(t testing.TB, node *local.Node, path string, body []byte) string {
 	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, urlOf(node)+path, bytes.NewReader(body))
 	if body != nil {
 		request.Method = http.MethodPost
@@ -92,4 +94,24 @@ func TestAReadWaitsForAnEntryOfItsOwn(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestNumberedAppendsThatMayWaitAreSavedInOrder(t *testing.T) {
+	cluster := localtest.Start(t, local.Options{Replicas: 3})
+	send := func(node *local.Node, sequence int, terms string) string {
+		return ask(t, node, fmt.Sprintf("/v1/append/s?client=c&sequence=%d&%s", sequence, terms), []byte("x"))
+	}
+	if answer := send(cluster.Node(1), 2, "wait=50ms"); !strings.Contains(answer, `"busy"`) {
+		t.Errorf("an append whose turn never came got %s", answer)
+	}
+	var sending sync.WaitGroup
+	for sequence := 5; sequence > 0; sequence-- {
+		sending.Go(func() {
+			want := fmt.Sprintf(`"saved","index":%d,`, sequence-1)
+			if answer := send(cluster.Nodes()[sequence/2], sequence, "wait=2m&timeout=5m"); !strings.Contains(answer, want) {
+				t.Errorf("number %d got %s", sequence, answer)
+			}
+		})
+	}
+	sending.Wait()
 }

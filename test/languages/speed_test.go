@@ -51,12 +51,22 @@ func BenchmarkLoneAppend(b *testing.B) {
 			return time.Since(began)
 		})
 	})
-	for _, language := range languages {
-		b.Run(language, func(b *testing.B) {
-			d := startDriver(b, language, settings{URLs: urlOf(follower(b, cluster))})
-			appending := call{Do: "append", Records: []record{{Stream: language, Value: kilobyte()}}}
-			measure(b, func() time.Duration { return d.expect(b, "saved", appending).Took })
+	for role, node := range map[string]*local.Node{"": follower(b, cluster), "-at-leader": leaderOf(b, cluster)} {
+		b.Run("plain-http"+role, func(b *testing.B) {
+			value := kilobyte()
+			measure(b, func() time.Duration {
+				began := time.Now()
+				ask(b, node, "/v1/append/plain", value)
+				return time.Since(began)
+			})
 		})
+		for _, language := range languages {
+			b.Run(language+role, func(b *testing.B) {
+				d := startDriver(b, language, settings{URLs: urlOf(node)})
+				appending := call{Do: "append", Records: []record{{Stream: language, Value: kilobyte()}}}
+				measure(b, func() time.Duration { return d.expect(b, "saved", appending).Took })
+			})
+		}
 	}
 }
 

@@ -18,7 +18,7 @@ export function appendRequest(fields: object, headers: Request["headers"] = {}):
   return { method: "POST", path: "/v1/append", headers: { ...headers, "content-type": "application/cbor" }, body };
 }
 
-/** A client ID, which carries one append at a time. */
+/** A client ID, which carries one append at a time, or one producer's. */
 interface Lane {
   client: string;
   lastSequence: bigint;
@@ -52,6 +52,23 @@ export class Appender {
       this.#busy--;
       this.#waiting.shift()?.();
     }
+  }
+
+  /** Lends a way to begin appends that are saved in order. None is saved after one that fails, since that leaves a gap. */
+  async pipeline(use: (begin: (fields: object) => Promise<unknown>) => Promise<void>): Promise<void> {
+    const lane = await this.#takeLane(this.cluster.deadline());
+    const failed = new AbortController();
+    try {
+      await use(async (fields) => {
+        lane.usedAt = performance.now();
+        const request = appendRequest({ ...fields, client: lane.client, sequence: ++lane.lastSequence });
+        return this.cluster.call({ ...request, parameters: [["wait", "1s"]], signal: failed.signal }, this.cluster.deadline());
+      });
+    } catch (failure) {
+      failed.abort();
+      throw failure;
+    }
+    this.#idle.push(lane);
   }
 
   /** A lane whose append is unknown is dropped, since its number may or may not be taken. */

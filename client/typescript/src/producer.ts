@@ -4,6 +4,7 @@ import { type Encoded, encode, type NewRecord } from "./model.js";
 
 const batchBytes = 4 << 20;
 const mostWaiting = 4;
+const mostInFlight = 3;
 
 interface Batch {
   entries: Encoded["fields"][];
@@ -67,17 +68,27 @@ export class Producer {
     this.#sending.add(this);
     await nextTurn();
     try {
-      for (let batch = this.#waiting.shift(); batch; batch = this.#waiting.shift()) {
-        const saving = this.#appender.append({ entries: batch.entries });
-        this.#wake();
-        await saving;
-        this.#saved += batch.entries.length;
-      }
-      this.#sending.delete(this);
+      await this.#appender.pipeline((begin) => this.#sendBy(begin));
     } catch (failure) {
       this.#failure = failure;
     }
     this.#wake();
+  }
+
+  async #sendBy(begin: (fields: object) => Promise<unknown>): Promise<void> {
+    const flights: Promise<number>[] = [];
+    for (;;) {
+      for (const { entries } of this.#waiting.splice(0, mostInFlight - flights.length)) {
+        const saving = begin({ entries }).then(() => entries.length);
+        saving.catch(() => {}); // Only the first failure is told.
+        flights.push(saving);
+      }
+      const first = flights.shift();
+      if (!first) break;
+      this.#wake();
+      this.#saved += await first;
+    }
+    this.#sending.delete(this);
   }
 
   #wake(): void {

@@ -2,6 +2,8 @@
 
 import asyncio
 import re
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from time import monotonic
 
@@ -26,7 +28,7 @@ def append_request(fields: Json) -> Request:
 
 @dataclass(slots=True)
 class Lane:
-    """A client ID, which carries one append at a time."""
+    """A client ID, which carries one append at a time, or one producer's."""
 
     client: str
     last_sequence: int
@@ -53,6 +55,23 @@ class Appender:
                 request.headers["Idempotency-Key"] = idempotency_key
                 answer = await self._cluster.call(request, deadline)
         return Receipt(answer["index"], answer["offset"])
+
+    @asynccontextmanager
+    async def pipeline(self) -> AsyncIterator[Callable[[Json], asyncio.Task[Json]]]:
+        """Gives a way to begin appends that are saved in order. None is saved after one that fails, since that leaves a gap."""
+        lane = await self._take_lane(self._cluster.deadline())
+
+        async def carry(fields: Json) -> Json:
+            request = append_request(fields)
+            request.parameters.append(("wait", "1s"))
+            return await self._cluster.call(request, self._cluster.deadline())
+
+        def begin(fields: Json) -> asyncio.Task[Json]:
+            lane.last_sequence, lane.used_at = lane.last_sequence + 1, monotonic()
+            return asyncio.create_task(carry(fields | {"client": lane.client, "sequence": lane.last_sequence}))
+
+        yield begin
+        self._idle.append(lane)
 
     async def _numbered(self, fields: Json, deadline: float) -> Json:
         """A lane whose append is unknown or cancelled is dropped, since its number may or may not be taken."""

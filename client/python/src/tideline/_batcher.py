@@ -1,4 +1,4 @@
-"""Sends a producer's records in order, in one append at a time."""
+"""Sends a producer's records in order, in a few appends at a time."""
 
 import asyncio
 import threading
@@ -10,7 +10,7 @@ from ._errors import Refused
 from ._model import Json
 
 BATCH_BYTES = 4 << 20
-MOST_WAITING = 4
+MOST_WAITING, MOST_IN_FLIGHT = 4, 3
 
 
 @dataclass(slots=True)
@@ -76,22 +76,33 @@ class Batcher:
         self._sender = self._loop.create_task(self._send())
 
     async def _send(self) -> None:
+        flights: deque[tuple[asyncio.Task[Json], int]] = deque()
         try:
-            while batch := self._take():
-                self._wake()
-                await self._appender.append({"entries": batch.entries})
-                self.saved += len(batch.entries)
+            async with self._appender.pipeline() as begin:
+                while True:
+                    while len(flights) < MOST_IN_FLIGHT and (batch := self._take(is_idle=not flights)):
+                        flights.append((begin({"entries": batch.entries}), len(batch.entries)))
+                    if not flights:
+                        break
+                    self._wake()
+                    saving, count = flights.popleft()
+                    await saving
+                    self.saved += count
         except Exception as failure:
             with self._lock:
                 self._failure = failure
         finally:
             self._wake()
+            for later, _ in flights:
+                later.cancel()
+            await asyncio.gather(*(later for later, _ in flights), return_exceptions=True)
 
-    def _take(self) -> Batch | None:
+    def _take(self, is_idle: bool) -> Batch | None:
         with self._lock:
             if self._waiting:
                 return self._waiting.popleft()
-            self._sending.remove(self)
+            if is_idle:
+                self._sending.remove(self)
             return None
 
     def _wake(self) -> None:

@@ -25,6 +25,16 @@ type appendRequest struct {
 	Remember uint64      `json:"remember"`
 }
 
+// appendTerms are the parameters that every form of an append has in its URL.
+type appendTerms struct {
+	wantsOffsets bool
+	wait         time.Duration // See pipelines.
+}
+
+func (t *appendTerms) take(v *visit) {
+	t.wantsOffsets, t.wait = orZero(optional(v, "next_offsets", asFlag)), orZero(optional(v, "wait", asWait))
+}
+
 type condition struct {
 	Stream     string  `json:"stream"`
 	NextOffset *uint64 `json:"next_offset"`
@@ -43,7 +53,7 @@ type receipt struct {
 
 // appendMany takes an appendRequest, or as NDJSON only its entries.
 func (v *visit) appendMany() error {
-	v.wantsOffsets = orZero(optional(v, "next_offsets", asFlag))
+	v.appending.take(v)
 	media, charset, err := v.contentType()
 	if err != nil {
 		return err
@@ -91,7 +101,7 @@ func (v *visit) appendRaw(model record) error {
 	if err != nil {
 		return err
 	}
-	v.wantsOffsets = orZero(optional(v, "next_offsets", asFlag))
+	v.appending.take(v)
 	model.Key = (*jsonText)(optional(v, "key", asText))
 	request := v.numbering()
 	if offset := optional(v, "if_next_offset", asNumber); offset != nil {
@@ -196,7 +206,11 @@ func (v *visit) save(request *appendRequest) error {
 	var e exchange
 	e.Request, e.ClientID, e.Unnumbered = message, request.Client, request.Client == ""
 	e.Keep = int(request.Remember)
-	err = v.carry(&e)
+	if v.appending.wait > 0 && request.Sequence > 0 {
+		err = v.pipelines.carry(v, &e, v.appending.wait)
+	} else {
+		err = v.carry(&e)
+	}
 	result := e.Outcome.Result
 	if keyed && e.Outcome.Verdict == caller.Refused && result.Code == wire.SequenceConflict {
 		return errKeyReused
@@ -205,7 +219,7 @@ func (v *visit) save(request *appendRequest) error {
 		return err
 	}
 	reply := receipt{Outcome: saved, Index: result.Index, Offset: result.Offset, Stream: result.Stream, Repeat: result.Repeat}
-	if v.wantsOffsets {
+	if v.appending.wantsOffsets {
 		searcher{v}.addNextOffsets(&reply, message, result)
 	}
 	return v.reply(reply)

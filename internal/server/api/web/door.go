@@ -62,15 +62,16 @@ type Options struct {
 // door is what all requests share.
 type door struct {
 	Options
-	serving context.Context // Ends when the server does. Nil if there is none.
-	visits  tally
-	memory  tally
-	origins *http.CrossOriginProtection
-	keys    *lookback.Keys
-	shares  sync.Map // From a user's name to its *share.
-	meters  sync.Map // From a connection to its *headerMeter.
-	watches sync.Map // Of each connection that a user has logged in on, its *accountWatch.
-	remotes sync.Map // From a member to its *Remote.
+	serving   context.Context // Ends when the server does. Nil if there is none.
+	visits    tally
+	memory    tally
+	origins   *http.CrossOriginProtection
+	keys      *lookback.Keys
+	shares    sync.Map // From a user's name to its *share.
+	meters    sync.Map // From a connection to its *headerMeter.
+	watches   sync.Map // Of each connection that a user has logged in on, its *accountWatch.
+	pipelines pipelines
+	remotes   sync.Map // From a member to its *Remote.
 }
 
 // route is one operation. Its handler returns an error only if it has not begun to answer.

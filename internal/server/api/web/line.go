@@ -110,6 +110,7 @@ type exchange struct {
 	caller.Call
 	entries func(*wire.Entries) error // For a read.
 	onPong  func(*wire.Pong) error    // Optional. While a read is open it is called at least every few seconds.
+	onSent  func()                    // Optional, for a write.
 
 	user   *security.User
 	caller *caller.Caller
@@ -205,6 +206,9 @@ func (e *exchange) connect(v *visit, effects *caller.Effects) (unsent []wire.Req
 	for _, send := range effects.Sends {
 		if send.Link == e.link && e.line != nil && !e.line.submit(send.Message, e.Timeout-e.now()) {
 			unsent = append(unsent, send.Message.(wire.Write).Routing().ID)
+		}
+		if _, isWrite := send.Message.(wire.Write); isWrite && e.onSent != nil {
+			e.onSent()
 		}
 	}
 	return unsent

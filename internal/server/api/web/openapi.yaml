@@ -34,6 +34,7 @@ paths:
         - $ref: "#/components/parameters/idempotency_key"
         - $ref: "#/components/parameters/traceparent"
         - $ref: "#/components/parameters/next_offsets"
+        - $ref: "#/components/parameters/wait_for_turn"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/cluster"
       requestBody:
@@ -74,6 +75,7 @@ paths:
         - $ref: "#/components/parameters/idempotency_key"
         - $ref: "#/components/parameters/traceparent"
         - $ref: "#/components/parameters/next_offsets"
+        - $ref: "#/components/parameters/wait_for_turn"
         - $ref: "#/components/parameters/if_next_offset"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/cluster"
@@ -256,6 +258,7 @@ paths:
         - $ref: "#/components/parameters/idempotency_key"
         - $ref: "#/components/parameters/traceparent"
         - $ref: "#/components/parameters/next_offsets"
+        - $ref: "#/components/parameters/wait_for_turn"
         - $ref: "#/components/parameters/if_next_offset"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/cluster"
@@ -618,6 +621,13 @@ components:
         Have the receipt say where the append left each of its streams. Unless it has only one, or a condition on each,
         the entries are read back for that, which needs the right to read them.
       schema: {type: boolean}
+    wait_for_turn:
+      name: wait
+      in: query
+      description: >-
+        How long a numbered append may wait for the one before it, such as 1s, within half of the timeout. It is then refused as busy,
+        and never for a sequence_gap. So a client can have several on their way.
+      schema: {type: string}
     skip_removed:
       name: skip_removed
       in: query

@@ -19,7 +19,7 @@ final class Appender {
   // The cluster may end a client ID that has been idle for 5.6 minutes.
   private static final long LANE_LASTS_NANOS = Duration.ofMinutes(4).toNanos();
 
-  /** A client ID, which carries one append at a time. */
+  /** A client ID, which carries one append at a time, or one producer's. */
   private record Lane(String client, long lastSequence, long usedAt) {}
 
   private final Cluster cluster;
@@ -72,6 +72,29 @@ final class Appender {
       return new Receipt(answer.path("index").asLong(), answer.path("offset").asLong());
     } finally {
       places.release();
+    }
+  }
+
+  /** Appends that are saved in order. None is saved after one that fails, since that leaves a gap. */
+  final class Pipeline {
+    private Lane lane = takeLane(cluster.deadline());
+    private volatile boolean isAbandoned;
+
+    /** Numbers an append, and gives what carries it out. */
+    Runnable next(List<NewRecord> records) {
+      Lane own = lane = new Lane(lane.client, lane.lastSequence + 1, System.nanoTime());
+      return () -> {
+        Request request = request(records, Map.of("client", own.client, "sequence", own.lastSequence)).with("wait", "1s");
+        request.isAbandoned = () -> isAbandoned;
+        cluster.call(request, cluster.deadline());
+      };
+    }
+
+    void end(boolean isAllSaved) {
+      isAbandoned = true;
+      if (isAllSaved) {
+        idle.push(lane);
+      }
     }
   }
 

@@ -4,14 +4,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 
 /** Appends many records in order, in batches. It stops at its first failure, so what is saved has no gaps. */
 public final class Producer implements AutoCloseable {
   private static final int BATCH_BYTES = 4 << 20;
   private static final int MOST_WAITING = 4;
+  private static final int MOST_IN_FLIGHT = 3;
 
   private final Appender appender;
   private final Executor senders;
@@ -96,23 +98,46 @@ public final class Producer implements AutoCloseable {
 
   private void sendAll() {
     try {
-      for (List<NewRecord> batch = takeAfter(0); batch != null; batch = takeAfter(batch.size())) {
-        appender.append(batch, Map.of(), null);
+      Appender.Pipeline pipeline = appender.new Pipeline();
+      boolean isAllSaved = false;
+      try {
+        sendBy(pipeline);
+        isAllSaved = true;
+      } finally {
+        pipeline.end(isAllSaved);
       }
     } catch (RuntimeException trouble) {
       synchronized (this) {
-        failure = trouble;
+        failure = trouble instanceof CompletionException && trouble.getCause() instanceof RuntimeException cause ? cause : trouble;
         notifyAll();
       }
     }
   }
 
-  private synchronized List<NewRecord> takeAfter(int justSaved) {
+  private void sendBy(Appender.Pipeline pipeline) {
+    Deque<CompletableFuture<Integer>> flights = new ArrayDeque<>();
+    int justSaved = 0;
+    while (true) {
+      for (List<NewRecord> batch : takeAfter(justSaved, flights.size())) {
+        flights.add(CompletableFuture.runAsync(pipeline.next(batch), senders).thenApply(done -> batch.size()));
+      }
+      if (flights.isEmpty()) {
+        return;
+      }
+      justSaved = flights.remove().join();
+    }
+  }
+
+  private synchronized List<List<NewRecord>> takeAfter(int justSaved, int inFlight) {
     saved += justSaved;
-    if (waiting.isEmpty()) {
+    List<List<NewRecord>> batches = new ArrayList<>();
+    while (inFlight + batches.size() < MOST_IN_FLIGHT && !waiting.isEmpty()) {
+      batches.add(waiting.remove());
+    }
+    if (inFlight + batches.size() == 0) {
       sending.remove(this);
     }
     notifyAll();
-    return waiting.poll();
+    return batches;
   }
 }
