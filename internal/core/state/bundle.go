@@ -113,7 +113,7 @@ func (p *Planner) saveUsual(rows wire.Rows, keys *rowKeys, at int, plan *Plan) (
 	found := p.order.streams[:len(streams)]
 	for i, stream := range streams {
 		row := rows.At(i)
-		if p.mayBeScreened(stream.Name) || row.IsKeyedBareName() && p.topics.HasPartitions(stream.Name) {
+		if p.mayBeScreened(stream.Name, row) || row.IsKeyedBareName() && p.topics.HasPartitions(stream.Name) {
 			return false
 		}
 		var planned *wire.Offset

@@ -116,8 +116,8 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 // Partitions is how many partitions a topic has, or 0 if there is no such topic.
 func (s *State) Partitions(topic string) int { return int(s.topic(topic).Partitions) }
 
-// mayBeScreened reports whether checkPolicies could refuse a small batch for a stream, or its topic may stamp it.
-func (p *Planner) mayBeScreened(stream string) bool {
+// mayBeScreened reports whether checkPolicies could refuse a row's batch for a stream, or its topic may stamp it.
+func (p *Planner) mayBeScreened(stream string, row *wire.Row) bool {
 	if p.txns.IsReserved(stream) || p.hiddenOffsets.mayRevive(p, stream) {
 		return true
 	}
@@ -125,7 +125,7 @@ func (p *Planner) mayBeScreened(stream string) bool {
 		return false
 	}
 	name, _, isPartition := wire.StreamPartition(stream)
-	return isPartition && (p.topics.Policy(name).ScreensRows() || p.tickets.IsHeld(name))
+	return isPartition && (p.topics.MayScreenRow(name, row) || p.tickets.IsHeld(name))
 }
 
 // checkPolicies returns the refusal of the first of these batches of a request that its stream or topic will not take, or nil.

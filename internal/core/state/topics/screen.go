@@ -13,6 +13,15 @@ func (p *Plan) SetDate(date int64) { p.date = date }
 // MayScreenRows reports whether any topic's settings could refuse or change a small append.
 func (p *Plan) MayScreenRows() bool { return p.table.policies.screeningRows > 0 || len(p.planned) > 0 }
 
+// MayScreenRow is the same for one row. That of a Kafka producer has its batch's true latest date, which is all that Kafka's usual limit needs.
+func (p *Plan) MayScreenRow(topic string, row *wire.Row) bool {
+	policy := p.Policy(topic)
+	if row.IsProduce() && policy.AdmitsDate(row.MaxTime(), p.date) {
+		policy.AfterMillis = topicconfig.Unlimited
+	}
+	return policy.ScreensRows()
+}
+
 // policyOfStream also gives the topic's name and the partition. A stream that can be no partition is its own name, and has no settings.
 func (p *Plan) policyOfStream(stream string) (topic string, partition int, policy topicconfig.Policy) {
 	if topic, partition, isPartition := wire.StreamPartition(stream); isPartition {
