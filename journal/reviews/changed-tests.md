@@ -1932,3 +1932,4 @@ With security, each change of users or topics now adds an entry, which no read o
 | `awaitEntries` and `TestWhatARelayHasIsNotGivenUpThoughItIsNotAsked` in test/security | They add the trail's length to the count that they wait for. | As strict. The count is still exact. |
 | `TestAReaderNoticesThatItsRelayForgesEntries` | Its forger tells the two entries by their offsets, and not their indexes. | The same forgery. |
 | The lint of purity | `base/jsonline` is called and not checked, as `base/compression` is. | It wraps `encoding/json`, and the formatting of a given time. |
+| The promises' probe of P131 | It asks for throttled replicas, which are still refused, in place of `LogAppendTime`. |

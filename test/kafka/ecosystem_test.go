@@ -18,6 +18,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"tideline/client"
 	"tideline/internal/tools/local/localtest"
 )
 
@@ -52,6 +53,26 @@ func TestEcosystemJobsGiveTheSameOnApacheKafka(t *testing.T) {
 	}
 }
 
+// It takes a minute, which is the least that the cleaner waits for this reason.
+func TestEcosystemAFewNewRecordsAreCompactedAfterTheLongestLag(t *testing.T) {
+	const keys = 100
+	s := newSite(startCluster(t))
+	for topic, lag := range map[string]string{"prompt": "1000", "lazy": "3600000"} {
+		localtest.Get(s.createWith(topic, -1, "cleanup.policy=compact", "segment.ms=1", "max.compaction.lag.ms="+lag))(t)
+		var records []client.Record
+		for key := range 2 * keys {
+			records = append(records, client.Record{Stream: topic, Key: fmt.Append(nil, key%keys), Value: []byte("v")})
+		}
+		localtest.Get(s.native.Append(s.ctx, records...))(t)
+		s.await("the first pass ends", func() bool { return len(s.entries(topic)) == keys })
+	}
+	localtest.Get(s.native.Append(s.ctx, client.Record{Stream: "lazy", Key: []byte("0"), Value: []byte("w")}, client.Record{Stream: "prompt", Key: []byte("0"), Value: []byte("w")}))(t)
+	s.await("one new record is enough", func() bool { return len(s.entries("prompt")) == keys })
+	if left := len(s.entries("lazy")); left != keys+1 {
+		t.Errorf("the other topic has %d records", left)
+	}
+}
+
 // startPostgres returns the server's port, and a way to run statements.
 func (s *site) startPostgres() (port string, sql func(string) string) {
 	programs := localtest.Get(filepath.Glob("/usr/lib/postgresql/*/bin/initdb"))(s.t)
@@ -82,12 +103,14 @@ func TestEcosystemDebeziumFollowsPostgreSQL(t *testing.T) { captureChanges(newSi
 func captureChanges(s *site) {
 	const converter = ".converter=org.apache.kafka.connect.json.JsonConverter"
 	port, sql := s.startPostgres()
-	sql("create table accounts (id int primary key, balance int); insert into accounts select n, 0 from generate_series(1, 500) n")
+	sql("create table accounts (id int primary key, balance int, papers text); insert into accounts select n, 0 from generate_series(1, 500) n")
 	workers := &connect{site: s, settings: []string{"key" + converter, "value" + converter, "plugin.path=" + installed("plugins")}}
 	workers.addWorker()
 	workers.addWorker()
 	workers.create("bank", map[string]string{
 		"connector.class": "io.debezium.connector.postgresql.PostgresConnector", "plugin.name": "pgoutput", "topic.prefix": "bank",
+		"topic.creation.default.partitions": "1", "topic.creation.default.replication.factor": "1", "topic.creation.default.compression.type": "lz4",
+		"topic.creation.default.max.message.bytes": "10485760", "producer.override.max.request.size": "10485760",
 		"database.hostname": "127.0.0.1", "database.port": port, "database.user": "postgres", "database.dbname": "postgres",
 	})
 	changes := s.followerOf("bank.public.accounts")
@@ -110,7 +133,7 @@ func captureChanges(s *site) {
 	}
 	change := func(round int) {
 		sql(fmt.Sprintf("update accounts set balance = balance + id where id %% 3 = %d; delete from accounts where id %% 50 = %[1]d; "+
-			"insert into accounts values (1000 + %[1]d, 7)", round))
+			"insert into accounts values (1000 + %[1]d, 7, repeat('manifest ', 135000))", round))
 	}
 	awaitTable()
 	change(0)

@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/client"
+	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
 )
 
@@ -137,5 +138,26 @@ func TestATopicMayAllowRecordsAsLargeAsAnAppend(t *testing.T) {
 		if !bytes.Equal(record.Value, largest) || !bytes.Equal(entries[i].Value, largest) {
 			t.Errorf("record %d has changed", i)
 		}
+	}
+}
+
+func TestARetryOfAStampedBatchIsKnown(t *testing.T) {
+	c := startCluster(t)
+	localtest.Get(c.createWith("t", -1, "message.timestamp.type=LogAppendTime"))(t)
+	batch, began := c.numbered(), time.Now().UnixMilli()
+	produce := func(node *local.Node) (answer kmsg.ProduceResponseTopicPartition) {
+		c.eventually("the batch is saved", func() bool {
+			request := produceOf("t", batch(0))
+			request.Version = 8 // Only a client that sends this is known to keep its records' times.
+			answer = c.dial(node).ask(request).(*kmsg.ProduceResponse).Topics[0].Partitions[0]
+			return answer.ErrorCode == 0
+		})
+		return answer
+	}
+	first, again := produce(c.follower()), produce(c.leader())
+	if entries := c.entries("t"); len(entries) != 1 || again.BaseOffset != 0 || entries[0].Time.UnixMilli() < began {
+		t.Errorf("the topic has %+v, and the retry got %+v", entries, again)
+	} else if first.ErrorMessage == nil && first.LogAppendTime != entries[0].Time.UnixMilli() {
+		t.Errorf("the producer was told %d of %+v", first.LogAppendTime, entries[0])
 	}
 }

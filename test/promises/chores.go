@@ -58,7 +58,7 @@ func newAuthority(c *cluster) {
 func refusals(c *cluster) {
 	n, admin := c.ranked()[1], c.franz("admin", 0)
 	defer admin.Close()
-	for name, value := range map[string]string{"cleanup.policy": "compact", "message.timestamp.type": "LogAppendTime", "retention.ms": "-1"} {
+	for name, value := range map[string]string{"cleanup.policy": "compact", "leader.replication.throttled.replicas": "*", "retention.ms": "-1"} {
 		request := &kmsg.CreateTopicsRequest{TimeoutMillis: 5000, Topics: []kmsg.CreateTopicsRequestTopic{{
 			Topic: "odd", NumPartitions: 1, ReplicationFactor: -1, Configs: []kmsg.CreateTopicsRequestTopicConfig{{Name: name, Value: &value}},
 		}}}

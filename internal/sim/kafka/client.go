@@ -19,6 +19,7 @@ import (
 
 // client is what producers and consumers have in common: connections, and an idea of who leads.
 type client struct {
+	topicID [16]byte // It comes with the leader.
 	*Clients
 	name     string
 	clientID string // In its requests, if that is not its name.
@@ -61,9 +62,10 @@ func (c *client) withLeader(then func()) {
 		then()
 		return
 	}
-	request := &kmsg.MetadataRequest{Version: 8, Topics: []kmsg.MetadataRequestTopic{{Topic: new(topic)}}}
+	request := &kmsg.MetadataRequest{Version: 10, Topics: []kmsg.MetadataRequestTopic{{Topic: new(topic)}}}
 	send(c, c.anyBroker(), request, time.Second, func(response *kmsg.MetadataResponse) {
 		if response != nil && len(response.Topics[0].Partitions) > 0 && response.ControllerID > 0 {
+			c.topicID = response.Topics[0].TopicID
 			c.controller = place.Of(wire.NodeID(response.ControllerID))
 			c.leader = place.Of(wire.NodeID(max(0, response.Topics[0].Partitions[0].Leader)))
 		}

@@ -252,6 +252,9 @@ func (c *consumer) fetch() {
 	}
 	request := &kmsg.FetchRequest{Version: 11, Rack: "any", MaxWaitMillis: 100, MinBytes: 1, MaxBytes: c.appetite}
 	request.Topics = []kmsg.FetchRequestTopic{{Topic: topic}}
+	if c.instance != nil { // Some consumers are newer than others.
+		request.Version, request.Topics[0] = protocol.FirstFetchByID, kmsg.FetchRequestTopic{TopicID: c.topicID}
+	}
 	for _, partition := range c.owned {
 		request.Topics[0].Partitions = append(request.Topics[0].Partitions, kmsg.FetchRequestTopicPartition{
 			Partition: int32(partition), FetchOffset: c.positions[partition],
