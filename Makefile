@@ -110,7 +110,7 @@ mutant-replay:
 mutant-seeds:
 	go run ./internal/sim/mutants -replay -record $(BUGS)
 
-# Debezium on PostgreSQL, the guide to moving from Kafka, and the same jobs on Apache Kafka. They take minutes, so `test` leaves them out.
+# Debezium on PostgreSQL, Spring, check-kafka, the guide to moving from Kafka, and the same jobs on Apache Kafka. They take minutes, so `test` leaves them out.
 ecosystem: client-tools
 	@test/need 'ls /usr/lib/postgresql/*/bin/initdb' postgresql
 	test/kafka/ecosystem/install

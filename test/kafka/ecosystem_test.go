@@ -1,6 +1,6 @@
 //go:build clients
 
-// These need Apache Kafka's broker, Debezium and PostgreSQL, and take some minutes. `make ecosystem` runs them.
+// These need Apache Kafka's broker, Debezium, PostgreSQL and Spring, and take some minutes. `make ecosystem` runs them.
 
 package kafka
 
@@ -47,7 +47,7 @@ func (s *site) run(words ...string) string { return localtest.Get(execute(s.ctx,
 
 func TestEcosystemJobsGiveTheSameOnApacheKafka(t *testing.T) {
 	t.Parallel()
-	jobs := map[string]func(*site){"streams": countWindows, "connect": copyFile, "debezium": captureChanges, "registry": registerSchemas}
+	jobs := map[string]func(*site){"streams": countWindows, "connect": copyFile, "debezium": captureChanges, "registry": registerSchemas, "spring": runSpring}
 	for name, job := range jobs {
 		t.Run(name, func(t *testing.T) { job(startApacheKafka(t)) })
 	}
