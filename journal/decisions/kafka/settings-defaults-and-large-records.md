@@ -32,13 +32,18 @@ A default `message.max.bytes` would have taken every small append off the planne
 The first draft would have broken retries: a producer's row recognises its first batch by the batch's latest time, which the stamp replaces.
 Consumers ignore a stamped batch's first time, so that field keeps the producer's. The stamp goes on a copy, because the door sends the original again after an election, and a proxy's peers hold it.
 
-`message.timestamp.after.max.ms` reads only the header of a Kafka batch. `before.max.ms` needs the earliest time, for which neither a header nor a row has room, so the leader reads the records of topics that set it.
+`message.timestamp.after.max.ms` reads only the header of a Kafka batch, or its row, since Kafka 4 sets it by default and `check-kafka` suggests it for every topic. `before.max.ms` needs the earliest time, for which neither a header nor a row has room, so the leader reads the records of topics that set it.
 
 ## Large records
 
 To raise the limit to 8 MiB for all would have been the least code, but it drops a guard that users rely on, and that Kafka has.
 The door does not know a topic's settings as of the append's place in the log, and the leader should not expand batches. So `Check` sets a flag, and the leader compares the batch's length with the topic's limit.
 An append with that flag never travels as rows, and its node refuses it before format 9, since an older leader could not parse it.
+
+A relay expands a batch of over 1,088 KiB, to spare the leader crafted data that takes 170 ms a megabyte. That was above every limit that a topic could set, and no longer is (large-1).
+The leader would need the length as it was sent, which a relay is not trusted to report.
+
+The command line used to refuse a large line before it sent the next. Once the leader judged it, the next line was saved behind the refused one. It now waits for a large line's outcome.
 
 ## A large transaction's bystanders
 
