@@ -83,6 +83,8 @@ type Conditions struct {
 	StateBytes      uint64        // The size of the latest checkpoint.
 	Backlog         time.Duration // How long this node's writes are queueing.
 	Readers         int           // Connections that have a read open.
+	// SlowDiskBytes is the least window of a follower while a majority's syncs are slow, and otherwise 0.
+	SlowDiskBytes int
 }
 
 // Node is one replica's part in the protocol. Call SetTime and Receive for what has happened, then Advance, then

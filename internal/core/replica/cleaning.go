@@ -13,7 +13,7 @@ import (
 func newCleaner(p *parts, random *rand.Rand) *cleaner.Cleaner {
 	limits := p.config.Limits
 	// A deposed leader's log can be ahead by what is uncommitted, and a segment may end when it is half full.
-	uncommitted := 2*limits.UncommittedBytes/limits.SegmentBytes + 1
+	uncommitted := 2*limits.mostUncommitted()/limits.SegmentBytes + 1
 	return cleaner.New(cleaner.Config{
 		Node: p.config.Node, HasArchive: p.config.HasArchive, Retains: p.config.retains(), Pause: p.config.Timing.CleanPause,
 		RetainBytes: p.config.RetainBytes, SegmentBytes: limits.SegmentBytes, PackBytes: limits.PackBytes, Keys: limits.CleanerKeys,

@@ -146,6 +146,9 @@ type Limits struct {
 	IssuedClients     int // Issued client IDs kept before those that have been idle for minutes leave memory.
 	ShelfBytes        int // Such IDs and idle Kafka producers that the files keep. With 0 they expire instead.
 
+	// WidensForSlowDisks doubles UncommittedBytes while a majority's syncs are slow, and lets each follower have all of that in flight.
+	WidensForSlowDisks bool
+
 	Tree relay.Shape
 }
 
@@ -201,6 +204,8 @@ func DefaultLimits() Limits {
 		FetchedRows:       4 << 10,
 		IssuedClients:     1 << 20,
 		ShelfBytes:        4 << 30,
+
+		WidensForSlowDisks: true,
 	}
 }
 

@@ -312,9 +312,10 @@ func (r *Replica) reportConditions(wall int64) {
 		NoReserve: !r.store.HasReserve(), Room: r.store.Room(), FreeFiles: r.diskShare.freeFiles(), Rationed: r.store.Rationed(),
 		UnclaimedFiles: min(r.store.FreeFilesAfter(r.upkeep.CheckpointGrowth()), wire.ManyFiles),
 		HasGap:         r.upkeep.HasGap(), LacksUnarchived: r.upkeep.LacksUnarchived(),
-		DiskBacksUp: r.store.BacksUp(), Drafting: r.router.drafter.round != nil,
+		DiskBacksUp: r.store.BacksUp(), Drafting: r.router.drafter.round != nil, SlowDiskBytes: slowDiskBytes(&r.parts),
 		Leaving: r.leaving != nil, StateBytes: r.store.Manifest().Checkpoint.Length,
 	}
+	r.store.SyncsAreSlow = r.node.Conditions.SlowDiskBytes > 0
 }
 
 func (r *Replica) checkHalt() {

@@ -116,7 +116,7 @@ func (r *router) advanceWrites() {
 		w.users.roll = access.NewRoll(r.state.Users, r.config.FirstUsers)
 		r.formats.planned = r.state.Format()
 		w.arrived = r.node.Log().Commit().End
-		w.window = flow.NewWindow(limits.UsualFlightBytes, limits.UncommittedBytes)
+		w.window = flow.NewWindow(limits.UsualFlightBytes, limits.mostUncommitted())
 		w.term, w.planner = r.node.Term(), state.NewPlanner(r.state, r.node.Term(), state.PlanLimits{
 			IndexFanout: limits.IndexFanout, LoosePointers: limits.LoosePostings, IssuedClients: limits.IssuedClients,
 			ClientIdleMillis: r.config.Timing.ClientIdle.Milliseconds(), Quotas: r.config.Quotas, WideBatches: limits.WideBatches,

@@ -131,13 +131,13 @@ func connect(ctx context.Context, owner *loop, machine *machine, settings config
 		Node:        settings.ID,
 		Address:     settings.Peer,
 		Configured:  settings.WireMembers(),
-		WindowBytes: settings.Replica().Limits.WindowBytes,
-		Network:     machine.network,
-		Keyring:     machine.keyring,
-		Urgent:      inbox.urgent,
-		Data:        inbox.data,
-		Arrived:     owner.turns.attend,
-		Log:         log,
+		WindowBytes: settings.Replica().Limits.WindowBytes, SlowDiskBytes: settings.Replica().Limits.SlowDiskBytes(),
+		Network: machine.network,
+		Keyring: machine.keyring,
+		Urgent:  inbox.urgent,
+		Data:    inbox.data,
+		Arrived: owner.turns.attend,
+		Log:     log,
 	})
 	mesh.Learn(settings.WireMembers())
 	mesh.Follow(0, owner.replica.Removed())

@@ -35,8 +35,10 @@ type Options struct {
 	Configured []wire.Member
 	// WindowBytes is the most that the replica sends to one follower before it hears back.
 	WindowBytes int
-	Network     socket.Network
-	Keyring     *security.Keyring // Nil without security.
+	// SlowDiskBytes takes its place, if it is more, while the disks are slow.
+	SlowDiskBytes int
+	Network       socket.Network
+	Keyring       *security.Keyring // Nil without security.
 	// Urgent gets control envelopes, PeerGone and SegmentsSent. Data gets the other lanes. Without them the mesh only
 	// makes and answers inquiries.
 	Urgent, Data *queue.Queue[replica.Event]
@@ -181,7 +183,7 @@ func (m *Mesh) connect(node wire.NodeID) *route {
 	limits := [wire.LaneCount]int{
 		wire.ControlLane: 1 << 20,
 		// A healthy follower must never lose a frame here, even with forwarded requests beside a full window.
-		wire.DataLane: m.WindowBytes + 2*wire.MaxMessageBytes,
+		wire.DataLane: max(m.WindowBytes, m.SlowDiskBytes) + 2*wire.MaxMessageBytes,
 		wire.BulkLane: 2 * wire.MaxMessageBytes,
 		// A copy that waits long is of no use: the receiver has asked for a repair by then.
 		wire.CopyLane: m.WindowBytes / 2,

@@ -295,5 +295,6 @@ func drawLimits(r *chance.Stream) replica.Limits {
 	limits.DirectRate = chance.Pick(r, 0, 0, 256, 1<<20)
 	limits.CopiedBundleBytes = chance.Scale(r, 1, block/4)
 	limits.SliceBytes = chance.Scale(r, block/2, 16*block)
+	limits.WidensForSlowDisks = limits.SliceBytes%2 == 0 // Another draw would change every seed's plan.
 	return limits
 }

@@ -163,7 +163,7 @@ func (s *Settings) list() []setting {
 		{"segment-bytes", &limits.SegmentBytes}, {"frame-bytes", &limits.FrameBytes},
 		{"frames-in-flight", &limits.FramesInFlight}, {"uncommitted-bytes", &limits.UncommittedBytes},
 		{"window-bytes", &limits.WindowBytes}, {"cache-bytes", &limits.CacheBytes}, {"queue-bytes", &limits.QueueBytes},
-		{"direct-rate", &limits.DirectRate},
+		{"direct-rate", &limits.DirectRate}, {"widens-for-slow-disks", &limits.WidensForSlowDisks},
 		{"usual-flight-bytes", &limits.UsualFlightBytes}, {"copied-bundle-bytes", &limits.CopiedBundleBytes},
 		{"bundle-cache-bytes", &limits.BundleCacheBytes},
 		{"checkpoint-bytes", &limits.CheckpointBytes}, {"chunk-bytes", &limits.ChunkBytes},

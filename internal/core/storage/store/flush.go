@@ -42,7 +42,7 @@ func (s *Store) startFlushes(now time.Duration) {
 		}
 	}
 	barrier := s.firstBarrier()
-	for len(s.frames) > 0 && s.frames[0].after < barrier && len(s.flushes) < max(s.limits.FlushesInFlight, 1) {
+	for len(s.frames) > 0 && s.frames[0].after < barrier && mayFlush(s) {
 		first, f := s.frames[0], &flush{began: now}
 		for _, next := range s.frames {
 			end := next.after + int64(next.SlotBytes())
@@ -56,6 +56,12 @@ func (s *Store) startFlushes(now time.Duration) {
 		s.flushes = append(s.flushes, f)
 		s.launch(f)
 	}
+}
+
+// mayFlush does not keep a full flush waiting for slow ones to end. UnsyncedBytes bounds those.
+func mayFlush(s *Store) bool {
+	isFull := s.limits.FlushBytes > 0 && s.end.bytes-s.frames[0].after > int64(s.limits.FlushBytes)
+	return len(s.flushes) < max(s.limits.FlushesInFlight, 1) || s.SyncsAreSlow && isFull
 }
 
 func (s *Store) launch(f *flush) {
