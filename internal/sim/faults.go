@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
@@ -42,6 +43,8 @@ func (in *injector) upsetMachines(a action) bool {
 		}
 	case plan.Freeze:
 		do, undo = func(n *node) { n.Freeze(true) }, func(n *node) { n.Freeze(false) }
+	case plan.Starve:
+		do, undo = in.starver(a.Time*time.Duration(a.N)/100, a.Time)
 	case plan.Drift:
 		do, undo = func(n *node) { n.Clock.Drift(a.N); in.ledger.WasHastened = true }, func(n *node) { n.Clock.Drift(0) }
 	case plan.Leap:
@@ -77,6 +80,27 @@ func (in *injector) upsetMachines(a action) bool {
 		in.lasts(a.For, func() { in.each(a.who, undo) })
 	}
 	return true
+}
+
+// starver lets nodes run for only a part of each period.
+func (in *injector) starver(runs, period time.Duration) (do, undo func(*node)) {
+	over := false
+	var turn func(n *node, frozen bool, wait time.Duration)
+	turn = func(n *node, frozen bool, wait time.Duration) {
+		in.timeline.After(wait, func() {
+			if over {
+				return
+			}
+			if n.Freeze(frozen); frozen {
+				turn(n, false, period-runs)
+			} else {
+				turn(n, true, runs)
+			}
+		})
+	}
+	do = func(n *node) { turn(n, true, chance.Between(chance.New(in.plan.Seed, "starving", int(n.Place)), 0, period)) }
+	undo = func(n *node) { over = true; n.Freeze(false) }
+	return do, undo
 }
 
 func (in *injector) cutPower(n *node) {

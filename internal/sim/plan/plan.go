@@ -85,6 +85,7 @@ const (
 	Shutdown    Verb = "shut down WHO"
 	Start       Verb = "start WHO"
 	Freeze      Verb = "freeze WHO"
+	Starve      Verb = "starve WHO to N percent of each TIME" // Each is frozen for the rest, out of step with the others.
 	Drift       Verb = "drift the clock of WHO by N thousandths"
 	Leap        Verb = "leap the clock of WHO by TIME"
 	Skew        Verb = "skew the date of WHO by TIME"
@@ -265,7 +266,7 @@ const (
 func Verbs() []Verb {
 	return []Verb{
 		Wait, AwaitNotice, AwaitMessage, AwaitDisk,
-		Crash, CutPower, Shutdown, Start, Freeze, Drift, Leap, Skew, HoldJobs, CrashClient, Quiet, Lie,
+		Crash, CutPower, Shutdown, Start, Freeze, Starve, Drift, Leap, Skew, HoldJobs, CrashClient, Quiet, Lie,
 		Cut, Mute, Stall, Flap, Filter, Hold, Forge, Lose, Garble, Duplicate, Reorder, Echo, Delay, Throttle, BreakConnections,
 		SlowDisk, HangDisk, HangAnchor, FailDisk, Cramp, FillDisk, FailArchive, SlowArchive, WrongArchive, DamageArchive,
 		SpoilArchive, Rot, RotStates, Unmount, FillArchive,
