@@ -1,7 +1,7 @@
 # Overload under test
 
 **Current.** An independent test of [the policy for overload](../decisions/writes/one-policy-for-overload.md) found no wrong answer. Floods starved no reader, upload or rebuild, and no writer that sends one append at a time.
-It found two regressions beside a majority that keeps stalling: a frozen leader was replaced too late, and a far worse one not at all. `f9ddd993` narrowed both and cured neither. 2027-01-10.
+It found two regressions beside a majority that keeps stalling: a frozen leader was replaced too late, and a far worse one not at all. `f9ddd993` narrowed both, and [a later rule](../decisions/consensus/stalls-that-all-share.md) cures them in the simulator. 2027-01-10.
 
 ## Method
 

@@ -35,6 +35,14 @@ func (e *elector) postpone() {
 	e.standAt = e.after(e.timers.IdleTimeout)
 }
 
+// allowForStall keeps the time for which this replica did not run from ending a poll. It would otherwise begin a new one each time that
+// it woke, and throw away the answers that had come meanwhile.
+func (e *elector) allowForStall(stall time.Duration) {
+	if _, follows := e.role.(*follower); e.standAt > e.now && (e.trial != nil || !follows || e.Leader() == 0) {
+		e.standAt += min(stall, never-min(e.standAt, never))
+	}
+}
+
 func (e *elector) hasten() { e.standAt = min(e.standAt, e.after(e.timers.CampaignDelay)) }
 
 func (e *elector) standForTrial() {

@@ -166,7 +166,7 @@ func New(config Config, hard HardState, sightings []wire.Sighting, log *Log, sto
 // SetTime tells the node how long it has been running.
 func (n *Node) SetTime(now time.Duration) {
 	assert.That(now >= n.now, "the steady clock does not go back")
-	n.judge.stalls.Step(now - n.now)
+	n.judge.noteStep(now)
 	n.now = now
 	n.tree.SetTime(now)
 }

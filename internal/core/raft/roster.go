@@ -207,6 +207,7 @@ func (r *Roster) statusFor(p *peer) *wire.PeerStatus {
 	}
 	peerStatus.SnapshotFrom, peerStatus.SnapshotAfter = r.Snapshots.asked()
 	peerStatus.Stalled, peerStatus.Hiccup = uint8(r.judge.stalls.Usual()), uint64(r.judge.stalls.Hiccup())
+	peerStatus.Stall = uint64(r.judge.stalls.Length())
 	peerStatus.Backlog = uint64(r.Conditions.Backlog)
 	peerStatus.AdmittedAt = r.runs.admittedAt
 	peerStatus.Room, peerStatus.FreeFiles = r.Conditions.Room, uint16(r.Conditions.FreeFiles)

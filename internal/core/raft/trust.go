@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/base/timing"
 	"tideline/internal/core/raft/health"
 	"tideline/internal/core/wire"
 )
@@ -22,12 +23,26 @@ type judge struct {
 	stalls    health.Stalls // This replica's own.
 	// replaceable says that this replica has reliable links to a majority that could commit for another leader.
 	replaceable bool
+	// leaderStallsAlone says that the leader keeps stalling for far longer than a majority does, so it is allowed for none of their stalls.
+	leaderStallsAlone bool
 	// lossRate is that of the links to the best majority. Unlike the baseline's, it rises as soon as they begin to lose packets.
 	lossRate health.LossRate
 	// losslessAt is when the link to the leader last lost no more packets than the leader's other links.
 	losslessAt time.Duration
 	// disksSlowAt is when a majority's flushes were last taking verySlowFlush or more, or 0.
 	disksSlowAt time.Duration
+}
+
+// noteStep takes the time, before the node does. A stall that is far longer than any lately is not in the timers yet, and is no fault of the leader's.
+func (j *judge) noteStep(now time.Duration) {
+	step := now - j.now
+	if !j.stalls.Step(step) {
+		return
+	}
+	j.elector.allowForStall(step)
+	if health.StallsFarLonger(step, j.stalls.Length()) && j.monitor.Trusted() {
+		j.monitor.Answered(now, now)
+	}
 }
 
 // survey works out the baseline, and the timers that suit it. Two replicas that are far away or have slow disks
@@ -40,9 +55,12 @@ func (j *judge) survey() {
 	recentLossRates := []health.LossRate{0}
 	j.stalls.Sample()
 	stallShares := []health.StallShare{j.stalls.Usual()}
-	hiccups := []time.Duration{j.stalls.Hiccup()}
+	stalls := []time.Duration{j.stalls.Length()}
 	for _, p := range j.Roster.peers {
 		p.link.Sample()
+		if j.now < p.countsUntil+p.stallLength() && !p.peerStatus.DiskFull && j.speaksForSeat(p) { // It may be in one now.
+			stalls = append(stalls, p.stallLength())
+		}
 		if j.isSurveyed(p) && j.speaksForSeat(p) {
 			roundTrips = append(roundTrips, p.link.RoundTrip())
 			usualRoundTrips = append(usualRoundTrips, p.link.UsualRoundTrip())
@@ -50,27 +68,33 @@ func (j *judge) survey() {
 			recentLossRates = append(recentLossRates, p.link.RecentLossRate())
 			syncs = append(syncs, time.Duration(p.peerStatus.SyncTime))
 			stallShares = append(stallShares, health.StallShare(p.peerStatus.Stalled))
-			hiccups = append(hiccups, time.Duration(p.peerStatus.Hiccup))
 		}
 	}
 	slices.Sort(stallShares)
-	slices.Sort(hiccups)
+	slices.Sort(stalls)
 	slices.Sort(roundTrips)
 	slices.Sort(usualRoundTrips)
 	slices.Sort(syncs)
 	slices.Sort(lossRates)
 	slices.Sort(recentLossRates)
 	last := min(majority(len(j.log.seats)), len(roundTrips)) - 1
+	leader, leadersStall := j.Roster.find(j.Leader()), j.stalls.Length()
+	if leader != nil {
+		leadersStall = leader.stallLength()
+	}
+	stall := stalls[min(majority(len(j.log.seats)), len(stalls))-1]
+	if j.leaderStallsAlone = health.StallsFarLonger(leadersStall, stall); j.leaderStallsAlone {
+		stall = 0
+	}
 	j.baseline = health.Baseline{
 		RoundTrip: roundTrips[last], UsualRoundTrip: usualRoundTrips[last], Sync: syncs[last], LossRate: lossRates[last],
-		Stalled: stallShares[last], Hiccup: hiccups[last],
+		Stalled: stallShares[last], Hiccup: min(stall, timing.LongestHiccup),
 	}
 	j.noteSlowDisks()
 	j.replaceable = !j.Conditions.DiskFull && !j.Snapshots.expectsOne() && j.Roster.majorityAmong(j.canAcknowledge)
-	j.timers = j.config.Timers(j.baseline.RoundTrip).Starved(j.baseline.Hiccup)
+	j.timers = j.config.Timers(j.baseline.RoundTrip).Starved(stall, leadersStall)
 
 	j.lossRate = max(lossRates[last], recentLossRates[last])
-	leader := j.Roster.find(j.Leader())
 	if leader == nil || !leader.link.RecentLossRate().IsFarAbove(health.LossRate(leader.peerStatus.LossRate)) {
 		j.losslessAt = j.now
 	}
@@ -95,6 +119,11 @@ func (j *judge) speaksForSeat(p *peer) bool {
 		other := j.Roster.find(id)
 		return !j.isSurveyed(other) || cmp.Or(cmp.Compare(other.answerTime(), p.answerTime()), cmp.Compare(id, p.id)) > 0
 	})
+}
+
+// stallLength is at most a hiccup until the upgrade to format 9 is finalized.
+func (p *peer) stallLength() time.Duration {
+	return time.Duration(max(p.peerStatus.Stall, p.peerStatus.Hiccup))
 }
 
 func (p *peer) answerTime() time.Duration {
@@ -153,6 +182,7 @@ func (f *follower) judgeLeader() {
 		Lossy:           !leader.link.Reliable(f.now, &f.timers),
 		LossRate:        leader.link.RecentLossRate(),
 		Stalled:         health.StallShare(leader.peerStatus.Stalled),
+		KeepsFreezing:   f.judge.leaderStallsAlone && leader.stallLength() > f.timers.Absence,
 		TurnTime:        time.Duration(leader.peerStatus.TurnTime),
 		Backlogged:      leader.peerStatus.Backlog > 0,
 		QuorumRoundTrip: time.Duration(leader.peerStatus.RoundTrip),
@@ -243,7 +273,7 @@ func (j *judge) trustsLeader() bool {
 	case *leader:
 		return j.monitor.Trusted()
 	case *follower:
-		alive := role.leader != 0 && !role.gone && j.now-role.heardAt < j.timers.Patience
+		alive := role.leader != 0 && !role.gone && j.now-role.heardAt < j.timers.Absence
 		return alive && !role.leaderIsSilent() && j.monitor.Trusted()
 	}
 	return false

@@ -21,7 +21,7 @@ var policyBugs = []struct {
 	{"a full thread needs many bytes to count as load", "TestWritesThatAreVeryCostlyDeposeNobody",
 		bugs.Edit{In: "core/raft/health", Old: "leastLoad = 1", New: ""}},
 	{"stalls that all share count against the leader", "TestAQuotaOnEveryReplicaCostsOnlyWhatItTakes",
-		bugs.Edit{In: "core/raft/health", Old: "return min(sorted[len(sorted)-2], timing.LongestHiccup)", New: "return 0 * timing.LongestHiccup"}},
+		bugs.Edit{In: "core/raft/health", Old: "return sorted[len(sorted)-2]", New: "return 0"}},
 	{"light writers wait behind the backlog", "TestAFloodKeepsThePeakRateAndLightWritersAreServed",
 		bugs.Edit{In: "core/replica", Old: "w.queue.watch(r.now-longestFrontWait)", New: "false"}},
 	{"the window is not widened for slow syncs", "TestSlowSyncsOnEveryDiskCostOnlyTheirTime",

@@ -24,6 +24,7 @@ type Timers struct {
 
 	Heartbeat  time.Duration // Between a leader's heartbeats.
 	PeerStatus time.Duration // Between the peer statuses of every replica, and between a follower's probes of its leader.
+	StatusGap  time.Duration // The longest between two peer statuses that does not mean that one was lost.
 	Resend     time.Duration // How long an unanswered request waits before it is sent again.
 	// ElectionTimeout is the silence after which a replica is out of touch. One that has restarted also listens this long
 	// for witnesses before it votes.
@@ -31,6 +32,7 @@ type Timers struct {
 
 	Patience      time.Duration // How long a leader may serve nothing before its followers distrust it.
 	Silence       time.Duration // The same for one from which nothing at all arrives. No queue can explain that.
+	Absence       time.Duration // That, for a follower whose own links may be at fault.
 	SlowPatience  time.Duration // And for one that serves, but much more slowly than another replica could.
 	QuorumTimeout time.Duration // A leader that no majority has answered for this long steps down (check-quorum).
 
@@ -70,11 +72,13 @@ func For(roundTrip time.Duration) Timers {
 
 		Heartbeat:       40 * millisecond,
 		PeerStatus:      80 * millisecond,
+		StatusGap:       140 * millisecond,
 		Resend:          80*millisecond + r,
 		ElectionTimeout: 300*millisecond + 2*r, // TCP may need two round trips to repair a loss.
 
 		Patience:      600*millisecond + r,
 		Silence:       min(530*millisecond+2*r, 600*millisecond+r), // A stall of 450 ms, after a late heartbeat, is forgiven.
+		Absence:       600*millisecond + r,
 		SlowPatience:  1000 * millisecond,
 		QuorumTimeout: 1000*millisecond + 2*r,
 
@@ -119,18 +123,27 @@ func (t Timers) ForAtLeast(measured time.Duration) Timers { return For(max(t.Rou
 // StepsOfAWrite is how often a write or a probe may wait for a processor: on its way to the leader, a follower and its disk, and back.
 const StepsOfAWrite = 6
 
-// LongestHiccup is the period of Linux's quotas. To allow for longer stalls would shield a leader that is far worse than the rest,
-// and add to an election that they already slow.
+// LongestHiccup is the period of Linux's quotas. A write seldom meets a longer stall at each of its steps, so that is allowed for once.
 const LongestHiccup = 100 * millisecond
 
-// Starved is these timers for a majority whose machines keep stalling for so long at a time. No other leader would be quicker, and
-// an election would only add to their load. One or two such machines change nothing.
-func (t Timers) Starved(hiccup time.Duration) Timers {
+// longestStall is all that promise 5 can spare.
+const longestStall = 1000 * millisecond
+
+// Starved is these timers for a majority whose machines keep stalling for so long at a time, under a leader whose own does for so long.
+// No other leader would be quicker, and an election would only add to their load. One or two such machines change nothing.
+// Only a leader's own stalls explain its silence, and only as far as the majority shares them.
+func (t Timers) Starved(majority, leader time.Duration) Timers {
 	const forgiven = 50 * millisecond
-	h := max(hiccup-forgiven, 0)
-	t.Patience += StepsOfAWrite * h
-	t.QuorumTimeout += StepsOfAWrite * h
-	t.Silence += 2 * h
+	allowance := func(stall time.Duration, steps time.Duration) time.Duration {
+		return max(steps*(min(stall, LongestHiccup)-forgiven), min(stall, longestStall)-LongestHiccup, 0)
+	}
+	t.Patience += allowance(majority, StepsOfAWrite)
+	t.QuorumTimeout += allowance(majority, StepsOfAWrite)
+	t.Silence += allowance(min(majority, leader), 2)
+	t.Absence += allowance(min(majority, leader), 2)
+	if majority <= LongestHiccup+t.Heartbeat/2 { // Beside longer stalls no link counts as reliable, so only a silent leader is replaced.
+		t.StatusGap += allowance(majority, 4)
+	}
 	return t
 }
 

@@ -93,6 +93,9 @@ type Observation struct {
 	LossRate LossRate
 	// Stalled is how much of the time the leader says that it does not run.
 	Stalled StallShare
+	// KeepsFreezing says that it stalls again and again for longer than it may be silent, and that a majority does not. Their own
+	// stalls may make the links look too unreliable for another leader, and keep them from finding it silent at the same time.
+	KeepsFreezing bool
 	// TurnTime is the leader's Turns.Usual.
 	TurnTime time.Duration
 	// Backlogged says that writes are queueing at the leader.
@@ -210,7 +213,7 @@ func (m *Monitor) Observe(now time.Duration, timers *timing.Timers, o Observatio
 	r.observedAt = now
 	mostLateFor := timers.SlowPatience + timers.SlowPatience/recoveryFactor
 	switch {
-	case failed && o.Replaceable:
+	case failed && o.Replaceable, o.KeepsFreezing:
 		r.late = true
 		r.lateFor = mostLateFor
 	case r.late:

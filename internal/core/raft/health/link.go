@@ -41,7 +41,7 @@ func (l *Link) PeerStatus(now time.Duration, timers *timing.Timers, sentAt, held
 	l.roundTrips[l.samples%len(l.roundTrips)] = max(roundTrip, 0)
 	l.samples++
 
-	lapsed := now-l.statusAt > longestGap(timers) || held > longestGap(timers)
+	lapsed := now-l.statusAt > timers.StatusGap || held > timers.StatusGap
 	l.statusAt = now
 	if !lapsed {
 		l.wasReliable = true
@@ -49,9 +49,6 @@ func (l *Link) PeerStatus(now time.Duration, timers *timing.Timers, sentAt, held
 		l.doubtedUntil = now + doubtPeerStatuses*timers.PeerStatus
 	}
 }
-
-// longestGap is the longest time between two peer statuses that does not mean that one was lost.
-func longestGap(timers *timing.Timers) time.Duration { return timers.PeerStatus * 7 / 4 }
 
 // RoundTrip is the least of the latest round trips, which leaves out time spent in queues. It is 0 until one is measured.
 func (l *Link) RoundTrip() time.Duration {
@@ -70,5 +67,5 @@ func (l *Link) UsualRoundTrip() time.Duration {
 
 // Reliable reports whether the last several peer statuses have all passed, both ways.
 func (l *Link) Reliable(now time.Duration, timers *timing.Timers) bool {
-	return l.wasReliable && now-l.statusAt <= longestGap(timers) && now >= l.doubtedUntil
+	return l.wasReliable && now-l.statusAt <= timers.StatusGap && now >= l.doubtedUntil
 }

@@ -31,13 +31,14 @@ type Stalls struct {
 	longest [16]time.Duration
 }
 
-// Step takes the time since the replica last looked at its clock.
-func (s *Stalls) Step(step time.Duration) {
+// Step takes the time since the replica last looked at its clock, and reports whether that was a stall.
+func (s *Stalls) Step(step time.Duration) (isStall bool) {
 	s.elapsed += step
 	if step >= longStep {
 		s.stalled += step
 		s.longest[0] = max(s.longest[0], step)
 	}
+	return step >= longStep
 }
 
 // TurnEnded takes how long a turn took. One that is far longer than any work explains was kept waiting for a processor.
@@ -56,12 +57,18 @@ func (s *Stalls) Sample() {
 	s.longest[0] = 0
 }
 
-// Hiccup is the second longest of the latest stalls, since one freeze says nothing of what is to come.
-func (s *Stalls) Hiccup() time.Duration {
+// Length is the second longest of the latest stalls, since one freeze says nothing of what is to come.
+func (s *Stalls) Length() time.Duration {
 	sorted := s.longest
 	slices.Sort(sorted[:])
-	return min(sorted[len(sorted)-2], timing.LongestHiccup)
+	return sorted[len(sorted)-2]
 }
+
+// Hiccup is the part of that which every step of a write may meet.
+func (s *Stalls) Hiccup() time.Duration { return min(s.Length(), timing.LongestHiccup) }
+
+// StallsFarLonger compares the Length of one replica's stalls with that of a majority's.
+func StallsFarLonger(own, majority time.Duration) bool { return own > 2*majority+timing.LongestHiccup }
 
 // Usual is the median of the latest samples. One freeze, however long, is only one of them.
 func (s *Stalls) Usual() StallShare {
