@@ -11,7 +11,7 @@
 
 ## What was tried
 
-Each figure is the seeds that failed, of 60. Those of the second column are doubled from 30.
+Each figure is the seeds that failed, of 60. Those under *no allowance*, and the 26 and 22 below, are doubled from 30.
 
 | case, and what must hold | before | no allowance | now |
 | --- | --- | --- | --- |
@@ -22,7 +22,7 @@ Each figure is the seeds that failed, of 60. Those of the second column are doub
 | The leader's round trip is 200 ms, and two followers stall 100/500: the same | 36 | 36 | 0 |
 | All stall 70/100: no election | 0 | 16 | 0 |
 | All stall 150/200, or 450/500: the same | 0 | 0 | 0 |
-| All three begin to stall 700/1000: the same | 39 | not run | 2 |
+| All three begin to stall 700/1000: the same | 39 | not run | 3 |
 
 **A wrong guess:** that the allowance was the cause of both. Without it the frozen leader was noticed sooner, but no election ended. A replica that woke began a new pre-vote, and so threw away the grants that it had just read.
 Nor was the distant leader shielded by it. Each stall made the links look unreliable, and then nobody thinks that another leader could do better.
@@ -33,7 +33,7 @@ Nor was the distant leader shielded by it. Each stall made the links look unreli
 | A leader whose stalls are over twice a majority's, and 100 ms more, gets no allowance. Statuses carry the whole length from format 9 on. | The next two, to 26 and 22. |
 | One that keeps stalling so for over 0.6 s is distrusted, however the links look. A peer that may be in a stall still counts for the majority's. | Those two, to 0. |
 | Stalls of up to 120 ms make no link unreliable. | The fifth. To allow that for longer ones too deposed 3 leaders of 60 at 150/200. |
-| A replica's first long stalls are not held against the leader. | The last, from 41. |
+| A replica's first long stall is not held against the leader. | The last, from 41. |
 
 ## What is left
 
