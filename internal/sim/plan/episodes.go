@@ -130,7 +130,13 @@ func (d *drawing) stopMany() {
 	}
 }
 
-func (d *drawing) freeze() { d.add(Step{Verb: Freeze, Who: d.victim, For: d.length()}) }
+func (d *drawing) freeze() {
+	step := Step{Verb: Freeze, Who: d.victim, For: d.length()}
+	if step.For.Milliseconds()%5 == 0 { // Another draw would change every seed's plan.
+		step.Verb, step.N, step.Time = Starve, 20, step.For/5+10*time.Millisecond
+	}
+	d.add(step)
+}
 
 func (d *drawing) upsetClock() {
 	d.add(chance.Pick(d.random,
