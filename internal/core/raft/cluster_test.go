@@ -169,7 +169,7 @@ func (c *cluster) start(m *machine) {
 func scriptTimers(roundTrip time.Duration) timing.Timers {
 	timers := timing.For(roundTrip)
 	timers.Patience = 300 * time.Millisecond
-	timers.Absence = timers.Patience
+	timers.Absence, timers.Lapse = timers.Patience, timers.Patience
 	timers.QuorumTimeout = 450 * time.Millisecond
 	return timers
 }

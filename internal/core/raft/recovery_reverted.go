@@ -44,7 +44,7 @@ func (m *memory) noteStatusSent() { m.statusTimes.add(m.now, rememberedPeerStatu
 
 // noteSilence is called as a peer is heard, and before that is recorded.
 func (m *memory) noteSilence(p *peer) {
-	if m.now-p.heardAt <= m.timers.Patience {
+	if m.now-p.heardAt <= m.timers.Lapse {
 		return
 	}
 	if p.hasStatus && p.silentSince == 0 {
@@ -56,7 +56,7 @@ func (m *memory) noteSilence(p *peer) {
 // noteSilenceToldOf looks whether a peer status's sender has just had a silence of this replica's, which a reverted clock would hide.
 // Such a sender has no recent peer status to echo, or is keeping its old echo.
 func (m *memory) noteSilenceToldOf(from *peer, envelope *wire.Envelope, peerStatus *wire.PeerStatus) {
-	if time.Duration(peerStatus.EchoHeld) > m.timers.Patience || envelope.Echo != peerStatus.Echo {
+	if time.Duration(peerStatus.EchoHeld) > m.timers.Lapse || envelope.Echo != peerStatus.Echo {
 		m.noteReturn(from)
 	}
 }

@@ -36,6 +36,9 @@ type Timers struct {
 	SlowPatience  time.Duration // And for one that serves, but much more slowly than another replica could.
 	QuorumTimeout time.Duration // A leader that no majority has answered for this long steps down (check-quorum).
 
+	// Lapse is the silence after which a peer may have been reverted meanwhile. No stall lengthens it.
+	Lapse time.Duration
+
 	CampaignDelay    Range         // From losing trust in a leader to the first pre-vote.
 	HeadStart        time.Duration // The part of that in which only the voter that is next in line stands.
 	PreVoteRetry     Range         // Between pre-votes. A late answer to one counts for the next.
@@ -81,6 +84,8 @@ func For(roundTrip time.Duration) Timers {
 		Absence:       600*millisecond + r,
 		SlowPatience:  1000 * millisecond,
 		QuorumTimeout: 1000*millisecond + 2*r,
+
+		Lapse: 600*millisecond + r,
 
 		CampaignDelay:    Range{5 * millisecond, min(35*millisecond+2*r, 90*millisecond)},
 		HeadStart:        18 * millisecond,
