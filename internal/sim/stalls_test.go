@@ -34,3 +34,23 @@ func TestStallsThatAllShareDeposeNobody(t *testing.T) {
 	}
 	passesBesideStalls(t, 3, "starve all to 30 percent of each 1s\nexpect no election in 13s")
 }
+
+// A follower's usual window would allow about 300 a second.
+func TestSlowSyncsAreNotHeldToTheUsualWindows(t *testing.T) {
+	t.Parallel()
+	passesUnder(t, 3, `
+set widens-for-slow-disks true
+set readers 0
+set writers 8
+set burst 16
+set value-bytes 200
+set window-bytes 32768
+set cache-bytes 524288
+set segment-bytes 4194304
+expect 1 appends
+slow the disk of all by 100ms
+wait 2s
+expect 500 entries a second over 3s
+heal
+expect convergence`)
+}

@@ -1933,3 +1933,10 @@ With security, each change of users or topics now adds an entry, which no read o
 | `TestAReaderNoticesThatItsRelayForgesEntries` | Its forger tells the two entries by their offsets, and not their indexes. | The same forgery. |
 | The lint of purity | `base/jsonline` is called and not checked, as `base/compression` is. | It wraps `encoding/json`, and the formatting of a given time. |
 | The promises' probe of P131 | It asks for throttled replicas, which are still refused, in place of `LogAppendTime`. |
+## Stalls that all share
+
+| test | change | why |
+| --- | --- | --- |
+| `scriptTimers` in `raft` | It shortens `Absence` and `Lapse` too. | As strict. Both were `Patience`, which it shortens. No script changed. |
+| Drawn plans | One in five of the episodes that froze a replica now starves it. Half of all plans widen their windows for slow disks. | More is tried. No draw was added. |
+| The model's planted bug of hiccups | Its text followed the code. | As strict. |

@@ -78,7 +78,7 @@ six-cores.toml, on six cores of a busy machine, had a longest pause of 5.2 s bef
 ## What is left
 
 - Where disks or links are the limit, light writers share the queue behind the fair one: 130 to 300 ms at the p99. Proxies have no limit on a standing queue, and each may always have 2 MiB in flight.
-- Slow syncs allow a follower's window of 16 MiB for each commit. [A larger one](heaviest-first.md#a-slow-write-bounds-the-rate) costs memory for each slow peer.
+- Slow syncs bounded the rate by a follower's window. [They no longer do](slow-syncs-cost-time.md).
 - At 3,000 µs an append the model still has elections. That was not traced.
 - While a majority keeps stalling, a frozen leader is replaced up to 0.1 s later, and a half cut one up to 0.3 s.
 - The model's 200 fresh seeds (`make overload`) have not been run to the end. In 17 minutes of processor time, only the crowd of readers missed: four seeds had an append p99 of 203 to 213 ms, against 200.
