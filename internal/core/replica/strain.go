@@ -8,7 +8,8 @@ import (
 
 // SlowDiskBytes is what may be uncommitted, and in flight to a follower, on slow disks. It is 0 if they get no more than others.
 func (l Limits) SlowDiskBytes() int {
-	if !l.WidensForSlowDisks {
+	// An erasure seals every segment that may be uncommitted, and small ones are allocated too slowly to gain.
+	if !l.WidensForSlowDisks || l.SegmentBytes < l.UncommittedBytes {
 		return 0
 	}
 	return 2 * l.UncommittedBytes

@@ -26,4 +26,4 @@ The model, with Harrowgate's bytes in a quarter as many appends. These are singl
 
 A follower that is slow by itself keeps its window's frames in the leader's memory, so a window of 64 MiB for all would quadruple H65. And an overloaded disk's syncs are slow too. There the flow window still decides, as [before](one-policy-for-overload.md).
 
-It costs up to 128 MiB of frames in memory, which the cache's bound already allowed for. An erasure seals one more segment, since a deposed leader may have been further ahead. An older leader does not allow for that, so the widening waits for format 9.
+It costs up to 128 MiB of frames in memory, which the cache's bound already allowed for. Segments under 32 MiB get none of it. An erasure seals one or two more segments, since a deposed leader may have been further ahead. An older leader does not allow for that, so the widening waits for format 9.
