@@ -98,7 +98,9 @@ func (in *injector) starver(runs, period time.Duration) (do, undo func(*node)) {
 			}
 		})
 	}
-	do = func(n *node) { turn(n, true, chance.Between(chance.New(in.plan.Seed, "starving", int(n.Place)), 0, period)) }
+	do = func(n *node) {
+		turn(n, true, chance.Between(chance.New(in.plan.Seed, "starving", int(n.Place)), 0, period))
+	}
 	undo = func(n *node) { over = true; n.Freeze(false) }
 	return do, undo
 }
