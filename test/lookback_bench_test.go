@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -20,7 +21,7 @@ func BenchmarkLookingBack(b *testing.B) {
 	log := localtest.Get(client.New(client.Config{Addrs: c.Addrs(), Timeout: localtest.Patience}))(b)
 	defer log.Close()
 	localtest.Must(b, log.CreateTopic(b.Context(), "where", 12, nil))
-	records, value := make([]client.Record, perBatch), make([]byte, 1000)
+	records, value := make([]client.Record, perBatch), bytes.Repeat([]byte("x"), 1000)
 	for first := -keys / 5; first < keys; first += perBatch {
 		for i := range records {
 			if records[i] = (client.Record{Stream: "quiet", Value: value}); first >= 0 {
