@@ -1940,3 +1940,8 @@ With security, each change of users or topics now adds an entry, which no read o
 | `scriptTimers` in `raft` | It shortens `Absence` and `Lapse` too. | As strict. Both were `Patience`, which it shortens. No script changed. |
 | Drawn plans | One in five of the episodes that froze a replica now starves it. Half of all plans widen their windows for slow disks. | More is tried. No draw was added. |
 | The model's planted bug of hiccups | Its text followed the code. | As strict. |
+
+## Searches by time after the clocks have leapt
+
+- The simulator's judge lets a search of the whole log begin early, by up to twice the leap and two hours, once the frames' dates have leapt about as far as some disbelieved batch was ahead. In any other run it is as before, and it never allows a later start.
+- `TestClocksThatAreBehindFromTheStartHideNoEntry` is no longer expected to fail. It keeps its trigger, and also has a month, a wildly dated neighbour and every replica.

@@ -208,6 +208,9 @@ func (f *Feed) begin(r *read) {
 	if end = min(end, f.withholding.firstStopOf(r)); r.origin == wire.FromEnd {
 		r.origin, r.from = wire.FromIndex, uint64(min(end, endOfStreams(f.state, r)))
 	}
+	if r.origin == wire.FromTime && r.wholeLog {
+		r.from = uint64(f.state.Hindsight.SearchFrom(int64(r.from)))
+	}
 	if r.endAtStart = end; r.until == 0 {
 		r.until = end
 	}

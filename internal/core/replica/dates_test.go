@@ -113,17 +113,31 @@ func TestClocksThatAllLeapAheadHideNoEntryAndHoldUpNone(t *testing.T) {
 	c.expectFromTime(date, 1)
 }
 
-// Nothing in the log then tells right dates from those of a writer whose clock is ahead.
 func TestClocksThatAreBehindFromTheStartHideNoEntry(t *testing.T) {
+	t.Parallel()
+	for _, behind := range []time.Duration{2 * time.Hour, 30 * 24 * time.Hour} {
+		c := newArchived(t)
+		c.skewAll(rightSkew - behind)
+		c.leadWithClockOutBy(0)
+		c.appendDated(200 * 365 * 24 * time.Hour) // It stays disbelieved, and so hides nothing.
+		check(t, c.Wait(3*time.Second))
+		first := c.appendDated(0)
+		c.skewAll(rightSkew)
+		c.appendDated(0)
+		c.expectFromTime(first, 2)
+		check(t, c.Wait(3*time.Second))
+		c.expectFromTime(c.appendDated(0), 1)
+	}
+}
+
+// Until they are put right, nothing in the log tells right dates from those of a writer whose clock is ahead.
+func TestClocksThatAreStillBehindHideNoEntry(t *testing.T) {
 	t.Parallel()
 	bug, c := knownbug.Expect(t, "t-commit-1"), newArchived(t)
 	c.skewAll(rightSkew - 2*time.Hour)
 	c.leadWithClockOutBy(0)
-	first := c.appendDated(0)
-	c.skewAll(rightSkew)
-	c.appendDated(0)
-	if got := c.countFromTime(c.Members[0], first); got != 2 {
-		bug.Errorf("a read from a time gave %d batches of 2", got)
+	if got := c.countFromTime(c.Members[0], c.appendDated(0)); got != 1 {
+		bug.Errorf("a read from a time gave %d batches of 1", got)
 	}
 }
 

@@ -33,6 +33,7 @@ func (s *State) Apply(frame wire.Frame, grew func(stream string)) {
 // applied, until enough calls of ContinueApplying have finished the frame.
 func (s *State) BeginApplying(frame wire.Frame, wideBatches int, grew func(stream string)) {
 	assert.That(frame.Follows(s.Tip()) && frame.FirstIndex() == s.Entries() && !s.IsHalfApplied(), "frames are applied in order")
+	s.Hindsight.Leap(frame.Time() - s.clock.Date)
 	s.clock.Tick(frame.Time())
 	a := &s.applying
 	*a = applying{frame: frame, next: frame.FirstIndex(), maxTime: s.Whole.End.Time}
@@ -150,7 +151,7 @@ func (s *State) applyOrder(order *wire.Order, grew func(stream string)) {
 				First: a.next, Count: row.Count(), MaxTime: row.MaxTime(), At: at, Length: row.Length(), Digest: row.BatchDigest(),
 			})
 			grew(stream.Name)
-			a.advance(row.Count(), s.clock.SearchTime(row.MaxTime()))
+			a.advance(row.Count(), s.searchTime(row.MaxTime()))
 			at += wire.Position(row.Length())
 		}
 		for i := 0; senders != nil && i < rows.Len(); i++ { // These come last, since their memory takes longest to arrive.
@@ -159,6 +160,15 @@ func (s *State) applyOrder(order *wire.Order, grew func(stream string)) {
 			}
 		}
 	}
+}
+
+// searchTime is the time by which the whole log's index finds a batch with this date.
+func (s *State) searchTime(own int64) int64 {
+	believed := s.clock.SearchTime(own)
+	if believed != own && s.Format() >= 9 {
+		s.Hindsight.Disbelieve(own, believed)
+	}
+	return believed
 }
 
 // advance passes over a batch.
@@ -174,7 +184,7 @@ func (s *State) applyBatches(saving *wire.Append, parts []wire.StreamBatch, grew
 		s.arriving = append(s.arriving, ownedBatch{StreamBatch: part, owner: saving.Owner, digest: saving.Digest, first: a.next})
 		searchTime := batch.MaxTime()
 		if !saving.IsV1() { // The index blocks that are already in the log depend on this.
-			searchTime = s.clock.SearchTime(searchTime)
+			searchTime = s.searchTime(searchTime)
 		}
 		a.advance(batch.Count(), searchTime)
 		if len(s.arriving) == table.PrefetchGroup {

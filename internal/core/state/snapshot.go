@@ -186,6 +186,9 @@ func (s *Summary) code(c *wire.Codec, version uint32) {
 	wire.Uint(c, &s.Deleted)
 	wire.Uint(c, &s.Unconfirmed)
 	s.clock.Code(c, version)
+	if c.Since(9) {
+		s.Hindsight.Fields(c)
+	}
 	if version >= 5 {
 		s.fieldsOfVersion5(c)
 	} else if c.Decoding() {

@@ -73,6 +73,7 @@ type Summary struct {
 
 	format     wire.Format
 	clock      logclock.Clock
+	Hindsight  logclock.Hindsight
 	inherited  producers.Inherited
 	receipts   fences.Receipts
 	Precedents fences.Precedents

@@ -19,7 +19,7 @@ const (
 	// FromTime starts at the first batch by which an entry's time had reached From, in signed milliseconds since 1970.
 	// If none has, it starts at the end, which the replica first confirms as for a linearizable read. The read must name
 	// one stream or topic, or none. In a read of the whole log, a batch that is dated more than MaxTimeAhead after it was saved
-	// counts as of when it was saved. If retention has deleted that batch, the read is refused as Gone.
+	// counts as of when it was saved, and if the clocks have since leapt as far, the read starts that much earlier. If retention has deleted that batch, the read is refused as Gone.
 	FromTime
 	// FromOldest starts at the oldest entry that has not been deleted. From is ignored.
 	FromOldest

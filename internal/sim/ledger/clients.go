@@ -26,6 +26,8 @@ type Clients struct {
 
 	// elapsed is the time that the log can vouch for, in milliseconds. A leap between two frames' dates is not time.
 	elapsed, lastDate, lastLeap int64
+	// leastAhead is of the batches whose dates were disbelieved, and Hindsight is how much too early that lets a search begin.
+	leastAhead, Hindsight int64
 	// bornAt is the latest date for the log's start that any append's frame has implied.
 	bornAt int64
 	// The present, as the log had it without doubted dates at the last milestone, and that one's uptime.
@@ -48,6 +50,9 @@ func (cs *Clients) age(frame *sealed) {
 		cs.producersCrowdedUntil = frame.End()
 	}
 	cs.lastLeap = frame.Time() - cs.lastDate
+	if reach := 2 * (cs.lastLeap + wire.MaxTimeAhead); cs.lastLeap > wire.MaxTimeAhead && 0 < cs.leastAhead && cs.leastAhead <= reach {
+		cs.Hindsight = max(cs.Hindsight, reach)
+	}
 	cs.elapsed, cs.lastDate = cs.elapsed+min(max(frame.Time()-cs.lastDate, 0), longestStep), frame.Time()
 }
 

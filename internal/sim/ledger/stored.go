@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -54,6 +56,7 @@ func (l *Ledger) addBatch(added wire.Delivery) {
 	l.Clients.bornAt = max(l.Clients.bornAt, l.Clients.lastDate-l.Clients.elapsed)
 	if present := l.Clients.bornAt + l.Clients.elapsed; fresh.time > present+wire.MaxTimeAhead {
 		fresh.believed = l.Clients.lastDate
+		l.Clients.leastAhead = min(cmp.Or(l.Clients.leastAhead, math.MaxInt64), fresh.time-fresh.believed)
 	}
 	fresh.latest = fresh.believed
 	if len(l.batches) > 0 {

@@ -110,7 +110,11 @@ func (r *read) start(first *wire.Entries) {
 		r.record.StartAt(r.Ledger.Cleaning.GapStart(request.Streams[0], wire.Offset(request.From), first.From))
 	case wire.FromTime:
 		onTime := r.firstBatch(0, int64(request.From))
-		if right = right && first.From <= r.firstBatch(onTime, 0); first.From < onTime {
+		earliest := onTime
+		if len(request.Streams) == 0 {
+			earliest = r.firstBatch(0, int64(request.From)-r.Ledger.Clients.Hindsight)
+		}
+		if right = right && first.From <= r.firstBatch(onTime, 0); first.From < earliest {
 			// No entry was that late yet, so this must be where the log ended, with all that had been acknowledged.
 			sight(first.From)
 			right = right && first.From >= r.known && first.Next == first.From && (request.Until != 0 || first.From >= first.Until)

@@ -1,6 +1,6 @@
 # t-commit-1: a leader whose clock was behind made reads from a time skip entries
 
-**Current.** No change of the clocks in a running cluster makes a read from a time skip entries, but clocks that are behind from the start, or after a long stop, still can.
+**Current.** No change of the clocks in a running cluster makes a read from a time skip entries, but clocks that are behind from the start, or after a long stop, still do until they are put right.
 
 2027-01-09. Found by an independent test of the commit rule, on real processes.
 
@@ -58,3 +58,16 @@ The manual promises opposite searches for them. None of these was built.
 `TestClocksThatAreSetBackInAQuietLogMakeNoRightDateLookFalse` covers the bound, which the simulator's oracle follows too. `TestClocksThatAreBehindFromTheStartHideNoEntry` shows what is left, and is expected to fail.
 
 **Cost.** One field in state 7, and two comparisons in each turn. A leader's steady clock that runs fast widens the bound for good, which can only make a search start earlier.
+
+## Hindsight
+
+2027-01-10. The third of those options is now built (`logclock/hindsight.go`), since the skip was for good: putting the clocks right did not bring the entries back.
+
+The objection was that a stop looks like a leap, so that a wrong writer would then mislead searches. That holds if a search begins at the first disbelieved entry, which may be a year back.
+But such an entry counts as of its saving, and was at most so far ahead. So the search need only begin that much earlier, and every door already holds back what precedes the time.
+A writer that is two hours ahead thus costs later searches up to two hours of reading, only after a stop of an hour, and only for the times that it wrote at.
+
+**It does not cure the time while the clocks are still wrong,** for the reason above: two worlds write the same bytes. `TestClocksThatAreStillBehindHideNoEntry` is marked for that.
+An operator who would rather have appends refused then can set `log.message.timestamp.after.max.ms` for topics.
+
+**Cost.** 80 bytes in the state from format 9, and one comparison for each frame and each batch. `TestClocksThatAreBehindFromTheStartHideNoEntry` is unmarked, and fails without it.
