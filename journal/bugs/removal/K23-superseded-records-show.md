@@ -23,3 +23,8 @@ The marked test was replaced by `TestACompactedTopicFoldsToTheSameTableHoweverIt
 
 **Older deletions.** An independent review proposed that the leader log real trims for what releases before 0.1.0 only hid from Kafka's clients. That was not built.
 Those releases went on serving such entries by Go and HTTP, and the tests of upgrades require that they are all still there. An upgrade that destroyed them could not be undone, whereas a trim by hand is always possible. topics.md says so.
+
+## 2027-01-10: the trims were built, and taken out
+
+[The attempt](K23-trim-old-deletions.patch) is a leader's chore of 15 lines. It works, and `TestAnUpgradeKeepsEverything` then fails for the data of all three releases before 0.1.0: 490 entries of 498 are left.
+Those releases served the other eight by Go and HTTP, and stored data must open whole. So the two rules cannot both hold, and the one that destroys nothing stays.
