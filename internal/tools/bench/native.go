@@ -41,6 +41,19 @@ func dialNative(ctx context.Context, addrs []string, proof socket.Credentials, o
 		n.close()
 		return nil, err
 	}
+	if config.TrustRelays && status.Population > 0 { // In a large cluster a replica lists only the top of the tree.
+		whole, err := admin.Status(ctx)
+		if err != nil {
+			n.close()
+			return nil, err
+		}
+		status.Relays = nil
+		for _, node := range whole.Nodes {
+			if wire.NodeID(node.ID).IsRelay() {
+				status.Relays = append(status.Relays, node.Member)
+			}
+		}
+	}
 	for _, member := range status.Members {
 		n.replicas = append(n.replicas, wire.NodeID(member.ID))
 	}

@@ -65,7 +65,8 @@ type Options struct {
 // Cluster is the replicas in one directory, running or not.
 type Cluster struct {
 	options Options
-	ports   *Ports // Not nil if the cluster chose its own.
+	ports   *Ports   // Not nil if the cluster chose its own.
+	further []*Ports // Then, for each MaxNodes relays, a range for those of them that do not fit in that one.
 
 	mutex  sync.Mutex
 	nodes  []*Node
@@ -98,8 +99,8 @@ func Open(options Options) (*Cluster, error) {
 }
 
 func configPaths(dir string) (paths []string) {
-	for id := wire.NodeID(1); id <= MaxNodes; id++ {
-		for _, id := range []wire.NodeID{id, wire.FirstRelay + id - 1, wire.FirstGateway + id - 1} {
+	for _, ids := range [][2]wire.NodeID{{1, MaxNodes}, {wire.FirstRelay, MaxRelays}, {wire.FirstGateway, MaxNodes}} {
+		for id := ids[0]; id < ids[0]+ids[1]; id++ {
 			path := filepath.Join(dir, nodeName(id)+".toml")
 			if _, err := os.Stat(path); err == nil {
 				paths = append(paths, path)
@@ -230,13 +231,34 @@ func (c *Cluster) add(nextID func() wire.NodeID) (*Node, error) {
 	defer c.mutex.Unlock()
 	last := c.nodes[len(c.nodes)-1].Config
 	if int(last.ID)+len(c.relays) >= MaxNodes {
-		return nil, fmt.Errorf("a local cluster has ports for only %d replicas and relays", MaxNodes)
+		if !nextID().IsRelay() || c.ports == nil {
+			return nil, fmt.Errorf("a local cluster's first ports have room for only %d replicas and relays", MaxNodes)
+		}
+		var err error
+		if port, err = c.furtherPort(); err != nil {
+			return nil, err
+		}
 	}
 	var seeds []config.Member
 	for _, node := range c.nodes[max(0, len(c.nodes)-wire.MaxMembers):] {
 		seeds = append(seeds, node.Config.Member)
 	}
 	return c.configure(last.Cluster, port, nextID(), seeds)
+}
+
+// furtherPort begins the range of the next relay, for which the first has no room.
+func (c *Cluster) furtherPort() (int, error) {
+	if len(c.relays) >= MaxRelays {
+		return 0, fmt.Errorf("a local cluster has at most %d relays", MaxRelays)
+	}
+	for len(c.further) <= len(c.relays)/MaxNodes {
+		ports, err := ReservePorts()
+		if err != nil {
+			return 0, err
+		}
+		c.further = append(c.further, ports)
+	}
+	return c.further[len(c.relays)/MaxNodes].First, nil
 }
 
 // Relays lists the relays in the order of their IDs.
@@ -309,6 +331,9 @@ func (c *Cluster) Close() {
 	c.Kill()
 	if c.ports != nil {
 		c.ports.Release()
+	}
+	for _, ports := range c.further {
+		ports.Release()
 	}
 }
 

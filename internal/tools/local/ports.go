@@ -18,6 +18,8 @@ const (
 	PortCount = 100
 	// MaxNodes is how many replicas and relays the range has room for. Relays take their ports from the top down.
 	MaxNodes = 19
+	// MaxRelays is for a cluster that chooses its own ports, and so can take further ranges.
+	MaxRelays = 1000
 	// DefaultPort starts the range that puts replica 1's Kafka door where Kafka clients look first.
 	DefaultPort = 9092 - kafkaPorts
 )
@@ -43,7 +45,7 @@ func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.It
 
 func address(first, kind int, id wire.NodeID) string {
 	if id.IsRelay() {
-		id = MaxNodes - (id - wire.FirstRelay)
+		id = MaxNodes - (id-wire.FirstRelay)%MaxNodes
 	}
 	return loopback(first + kind + int(id) - 1)
 }
