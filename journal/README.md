@@ -17,6 +17,7 @@ paths and figures are those of their day. [docs/](../docs) describes the present
 | [Ordering by reference](decisions/writes/ordering-by-reference.md) | The node that takes an append copies its bytes to the others, and the leader sends only the order, so its link is not the limit. |
 | [The fan-out stage](decisions/reads/fanout-stage.md) | Live readers are served beside the thread that stores frames, and each rests 8 ms between messages, since cost follows messages. |
 | [The relay tree](decisions/reads/relay-tree.md) | Relays form a tree that no node knows whole, so no node sends more as the cluster grows. |
+| [Teams of relays](decisions/reads/teams.md) | A source sends each frame once, and its children pass it to each other. |
 | [Cold rows](decisions/state/cold-rows.md) | Quiet streams' rows go to sorted files that every replica builds alike, so memory does not grow with the number of streams. |
 | [Late calls are judged by order](decisions/writes/late-calls-are-judged-by-order.md) | A door names a frame that must have come before a change, and no clock decides whether that is late. |
 | [Tickets](decisions/writes/tickets.md) | A change other than an append first gets a ticket from the leader, so that a late copy of it does no harm. |

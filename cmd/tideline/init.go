@@ -114,7 +114,7 @@ func newAddHostCommand() *cobra.Command {
 	s := setup{zones: map[wire.NodeID]string{}}
 	var relay, gateway, edge bool
 	command := &cobra.Command{
-		Use:     "add-host HOST[:PORT][@ZONE] [--relay] [--dir D]",
+		Use:     "add-host HOST[:PORT][@ZONE] [--relay | --edge] [--dir D]",
 		Short:   "Write the configuration and certificate of one more replica or relay, where init wrote the others",
 		Example: "  tideline add-host 10.0.0.6\n  tideline add-host 10.0.1.1 --relay",
 		Args:    cobra.ExactArgs(1),
@@ -134,13 +134,12 @@ func newAddHostCommand() *cobra.Command {
 	// A relay adds capacity for reads, and no work for a commit. Off, since it adds no safety. Use it when readers fill the
 	// followers' links. The flag has no figure of its own. See journal/decisions/reads/relays.md.
 	command.Flags().BoolVar(&relay, "relay", false, "make it a relay, which serves readers and has no vote")
-	// A gateway takes writes without receiving the log. In one trial on VMs, at 115,000 appends a second, p99 was 70 to 80
-	// ms with three relays and five gateways, and 120 to 145 with eight relays. Off, since it keeps no copy. Use it when
-	// writes fill the relays' links. See journal/decisions/writes/gateways.md.
-	command.Flags().BoolVar(&gateway, "gateway", false, "make it a gateway, which takes writes and keeps no log")
-	// An edge takes in only its readers' streams, and needs no disk. Off, since it needs a relay above it. Use it when there are
-	// more readers than a few dozen relays can serve. See journal/decisions/reads/edges.md.
-	command.Flags().BoolVar(&edge, "edge", false, "make it an edge, which serves readers with only their streams and keeps no log")
+	// An edge takes writes, and serves readers with only their streams, so it needs no disk and less of a link. Off, since it keeps no
+	// copy. Use it when writes fill the relays' links, or for more readers than a few dozen relays can serve. See journal/decisions/reads/edges.md.
+	command.Flags().BoolVar(&edge, "edge", false, "make it an edge, which takes writes and serves readers, and keeps no log")
+	// A gateway is an edge that serves no readers. The flag is for scripts that have it. See journal/decisions/reads/teams.md.
+	command.Flags().BoolVar(&gateway, "gateway", false, "make it an edge that serves no readers")
+	command.Flags().Lookup("gateway").Hidden = true
 	command.MarkFlagsMutuallyExclusive("relay", "gateway", "edge")
 	s.addFlags(command, "as the newest replica does", "as the newest replica does")
 	return command
@@ -365,7 +364,7 @@ func (s *setup) explainHost(member config.Member, out io.Writer) error {
 		kind, last = "gateway", "That is all. It finds the leader, and writers find it."
 	}
 	if member.ID.IsEdge() {
-		kind, last = "edge", "That is all. It finds a relay, and that relay's readers find it."
+		kind, last = "edge", "That is all. It finds a source, and readers and writers find it."
 	}
 	if member.ID.IsRelay() {
 		last += "\n   It sees their passwords, so Go clients need TrustRelays. Kafka's go only to a relay whose config you give a kafka address."

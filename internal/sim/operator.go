@@ -62,6 +62,10 @@ func (op *operator) operate(a action) bool {
 	case plan.HandOver:
 		op.traffic.Operate(&wire.HandoverRequest{To: id}, func(caller.Verdict) {})
 	case plan.Add, plan.Outgrow, plan.Remove, plan.Replace:
+		if relay := (a.who & op.relays).Nth(0); a.Verb == plan.Remove && subject == 0 && relay != 0 {
+			op.each(relay, func(n *node) { op.traffic.Operate(&wire.MemberRequest{Remove: n.ID()}, func(caller.Verdict) {}) })
+			return true
+		}
 		if op.dismissed&subject != 0 || !op.survives(op.ledger.Impaired, op.leaving()|subject) {
 			return false
 		}

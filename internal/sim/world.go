@@ -227,6 +227,9 @@ func (w *world) addMachineFor(id wire.NodeID, where place.Place) *node {
 	if config.Self = memberAt(place.Of(id)); where > place.FirstRelay && where < place.FirstRelay+3 && !w.plan.Unpinned {
 		config.Follow = config.Node - 1
 	}
+	if source := wire.NodeID(w.plan.Team); source != 0 && source != id && id.IsRelay() && !id.IsGateway() {
+		config.Follow = source
+	}
 	if w.plan.Admins {
 		config.FirstUsers = traffic.FirstUsers()
 		config.Timing.LeastAge = 0 // Or, with several users, delete_old would wait a day.

@@ -1945,3 +1945,11 @@ With security, each change of users or topics now adds an entry, which no read o
 
 - The simulator's judge lets a search of the whole log begin early, by up to twice the leap and two hours, once the frames' dates have leapt about as far as some disbelieved batch was ahead. In any other run it is as before, and it never allows a later start.
 - `TestClocksThatAreBehindFromTheStartHideNoEntry` is no longer expected to fail. It keeps its trigger, and also has a month, a wildly dated neighbour and every replica.
+## Teams of relays
+
+| test | change |
+| --- | --- |
+| `TestNoNodesCostsGrowWithTheCluster` | A relay has ten places where it had four, so its bounds on children, peers and idle bytes follow: 4 KiB a second for each place, as before. The voters' bounds are the same. |
+| `TestEdgesTakeInTheLogOnceBetweenThemAndServeAllOfTheReaders` | Edges now take the writes, so it leaves those bytes out. Its bounds are the same. |
+| the forest of package `relay` | Its nodes have the newest format. |
+| drawn plans with three or four relays and no zones | Two in three pin the relays to one source, so that they form a team. `remove` of a relay now retires it, where it was refused. |

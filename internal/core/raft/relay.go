@@ -42,8 +42,7 @@ func (r *copier) receive(_ *peer, envelope *wire.Envelope) {
 	case *wire.Beacon:
 		r.receiveBeacon(envelope, body)
 	case *wire.Replicate:
-		if fromSource {
-			r.keepProof(body.Proof)
+		if r.uplink.PassOn(envelope.From, body); fromSource {
 			r.receiveInOrder(body)
 		}
 	case *wire.SnapshotChunk:
@@ -89,8 +88,12 @@ func (r *copier) stopIfForked(sourceCommit wire.Tip) bool {
 }
 
 func (r *copier) receiveInOrder(message *wire.Replicate) {
+	r.keepProof(message.Proof)
 	r.early.release(r.Node, r.receiveFrames)
-	if r.uplink.IsDistant() && message.After.End > r.log.Last().End {
+	r.takeStrands()
+	// To a team, an empty message speaks only of what came before it on the same connection.
+	mayOvertake := r.uplink.IsDistant() || r.uplink.IsInTeam() && len(message.Frames) > 0
+	if mayOvertake && message.After.End > r.log.Last().End {
 		r.strands.hold(r.now, message, 2*relay.DistantWindows*r.config.WindowBytes)
 	} else {
 		r.early.receiveOrHold(r.Node, message, r.receiveFrames)
@@ -130,6 +133,7 @@ func (r *copier) advance() {
 	r.uplink.Advance(relay.Conditions{
 		NoRoom: !r.storage.HasRoom(r.log.Last().End) && !willSoonHaveRoom,
 		HasGap: r.Conditions.HasGap, Waiting: r.reads.answered < r.reads.wanted, Readers: r.Conditions.Readers,
+		Beyond: r.beyond(),
 	})
 	if r.uplink.Source() != source {
 		r.early, r.strands = earlyFrames{}, strands{}

@@ -28,6 +28,10 @@ func (h treeHost) receive(envelope *wire.Envelope) bool {
 	if _, isBeacon := envelope.Body.(*wire.Beacon); isBeacon && isRelay && envelope.ToIncarnation == 0 && !envelope.From.IsRelay() {
 		r.uplink.Called(envelope.From)
 	}
+	if frames, isReplicate := envelope.Body.(*wire.Replicate); isReplicate && isRelay && r.uplink.IsFromTeam(frames) {
+		r.receiveInOrder(frames)
+		return false
+	}
 	if forThisRun := envelope.ToIncarnation == h.config.Incarnation; !forThisRun {
 		return false
 	}
@@ -110,12 +114,12 @@ func (h treeHost) Supersedes(mark wire.LogID) bool {
 	return commit.Term > mark.Term && !h.log.history.Passes(mark, commit.End)
 }
 
-func (h treeHost) FramesAfter(mark wire.LogID) []wire.Frame {
+func (h treeHost) FramesAfter(mark wire.LogID, bytes int) []wire.Frame {
 	until := h.log.Commit().End
 	if mark.End >= until || !h.log.Passes(mark) {
 		return nil
 	}
-	return h.log.batch(mark.End, until, h.config.MessageBytes)
+	return h.log.batch(mark.End, until, min(bytes, h.config.MessageBytes))
 }
 
 // Members is the latest list of replicas that this node knows. The caller must not change it.

@@ -8,7 +8,7 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// strands puts back in order the messages that a distant source has dealt out over several connections.
+// strands puts back in order the messages that a distant source has dealt out over several connections, or a near one over its team.
 type strands struct {
 	held  []*wire.Replicate // In the log's order.
 	bytes int
@@ -43,13 +43,24 @@ func (s *strands) next(now time.Duration, end wire.Position) *wire.Replicate {
 	return message
 }
 
-// takeStrands receives what is now in order. A gap that lasts is a broken connection's.
+// beyond is the end of the furthest frame that waits for one which has not come, or 0.
+func (r *copier) beyond() wire.Position {
+	held := r.strands.held
+	if len(held) == 0 || len(held[len(held)-1].Frames) == 0 || r.awaitsFile() {
+		return 0
+	}
+	frames := held[len(held)-1].Frames
+	return frames[len(frames)-1].End()
+}
+
+// takeStrands receives what is now in order. A distant relay takes a gap that lasts for a broken connection's. A team's
+// gaps are for its source to fill.
 func (r *copier) takeStrands() {
 	s := &r.strands
 	for message := s.next(r.now, r.log.Last().End); message != nil; message = s.next(r.now, r.log.Last().End) {
 		r.early.receiveOrHold(r.Node, message, r.receiveFrames)
 	}
-	if len(s.held) > 0 && r.now-s.stuckSince > r.timers.ElectionTimeout+2*r.uplink.RoundTrip() && !r.awaitsFile() {
+	if len(s.held) > 0 && (r.uplink.IsDistant() || !r.uplink.IsInTeam()) && r.now-s.stuckSince > r.timers.ElectionTimeout+2*r.uplink.RoundTrip() && !r.awaitsFile() {
 		for _, message := range s.held {
 			r.uplink.FramesLost(message.Attempt)
 		}

@@ -11,6 +11,8 @@ import (
 const (
 	// sampleSize is how many nodes a cohort names.
 	sampleSize = usualFew
+	// topSampleSize is for what a relay at the top tells the replicas. With teams, a few of those have all the rest below them.
+	topSampleSize = 4 * sampleSize
 	// maxCohorts is enough for 12 zones. Nodes in further ones are fed, but clients are not told of them.
 	maxCohorts = 64
 	// maxCount bounds what is believed of any count, so that no sum overflows.
@@ -180,7 +182,7 @@ func (t *Tree) draw() (census wire.Census) {
 		}
 		census, parts = append(census, t.merge(parts[:alike])), parts[alike:]
 	}
-	if t.uplink == nil && census.Population() <= t.config.Few {
+	if t.uplink == nil {
 		t.nameEdges(census)
 	}
 	return census
@@ -205,7 +207,11 @@ func (t *Tree) merge(parts []wire.Cohort) wire.Cohort {
 	for _, part := range parts {
 		whole.Count, named = whole.Count+part.Count, named+len(part.Sample)
 	}
-	if named <= sampleSize {
+	size := sampleSize
+	if t.HasTeams() && len(t.path()) == 1 {
+		size = topSampleSize
+	}
+	if named <= size {
 		for _, part := range parts {
 			whole.Sample = append(whole.Sample, part.Sample...)
 		}
@@ -217,7 +223,7 @@ func (t *Tree) merge(parts []wire.Cohort) wire.Cohort {
 	total := int(whole.Count)
 	point := t.random.IntN(total)
 	for _, part := range parts {
-		point += int(part.Count) * sampleSize
+		point += int(part.Count) * size
 		taken := min(point/total, len(part.Sample))
 		if point %= total; taken == 0 {
 			continue
@@ -232,6 +238,10 @@ func (t *Tree) merge(parts []wire.Cohort) wire.Cohort {
 
 // vetted is a census from another node, or nothing if it is beyond the bounds or has tiers above the given one.
 func vetted(census wire.Census, highest wire.Tier) wire.Census {
+	size := sampleSize
+	if highest == wire.LowerTier {
+		size = topSampleSize
+	}
 	isBad := func(cohort wire.Cohort) bool {
 		isMisplaced := func(node wire.Member) bool {
 			if cohort.Tier == wire.ReplicaTier {
@@ -240,7 +250,7 @@ func vetted(census wire.Census, highest wire.Tier) wire.Census {
 			return !isPlausible(node)
 		}
 		return cohort.Tier < highest || cohort.Tier > wire.EdgeTier || len(cohort.Zone) > wire.MaxZoneBytes || cohort.Count > maxCount/maxCohorts ||
-			len(cohort.Sample) > min(sampleSize, int(cohort.Count)) || slices.ContainsFunc(cohort.Sample, isMisplaced)
+			len(cohort.Sample) > min(size, int(cohort.Count)) || slices.ContainsFunc(cohort.Sample, isMisplaced)
 	}
 	if len(census) > maxCohorts || slices.ContainsFunc(census, isBad) {
 		return nil
@@ -276,7 +286,10 @@ func (t *Tree) Contacts() []wire.Member {
 		for _, p := range t.uplink.prospects {
 			add(p.Contact)
 		}
-		for _, top := range t.census.Named(wire.TopRelayTier) { // For copies of bundles.
+		for _, mate := range t.uplink.mates {
+			add(mate.Contact)
+		}
+		for _, top := range t.census.Named(wire.TopRelayTier) { // For copies of bundles, before there are teams.
 			add(wire.Contact{ID: top.ID, Peer: top.Peer})
 		}
 	}

@@ -17,6 +17,7 @@ type choice struct {
 	// lead is the node that it has been referred to, or nil. It is given up at leadUntil.
 	lead      *prospect
 	leadUntil time.Duration
+	arrears   wire.Position // The source's commit position when it was chosen.
 	heard     bool          // A beacon has come since the last choice.
 	rethinkAt time.Duration // When next to choose, even if none has.
 	// When an edge last compared its relay with another, and next will.
@@ -154,7 +155,8 @@ func (u *Uplink) chooseSource() {
 	}
 	if !content {
 		u.findSource()
-	} else if u.Leader() != 0 { // One that is catching up does not move for the sake of the tree, since it would start its snapshot again.
+	} else if u.Leader() != 0 && (u.isGateway() || t.host.Commit().End >= u.arrears) {
+		// One that is catching up does not move for the sake of the tree, since it would be sent the same again.
 		u.improveSource()
 	}
 }
@@ -239,15 +241,23 @@ func (u *Uplink) pursue(referrer *prospect) {
 	}
 }
 
-// sourceWouldKeep reports whether a child of this relay would get one of the usual places at its source. It must outweigh the
-// holder twice, so that the two do not change places again.
+// sourceWouldKeep reports whether a child of this relay would get one of the usual places at its source.
 func (u *Uplink) sourceWouldKeep(child *visitor) bool {
 	settled := u.fit(u.source) && u.lead == nil && u.source.ID != u.tree.config.Follow
-	return settled && child.family() == u.family() && u.isHome(u.source) && child.weight() > 2*u.beacon.Lightest
+	return settled && child.family() == u.family() && u.isHome(u.source) && wouldKeep(&u.beacon, child.weight())
+}
+
+// wouldKeep reports whether a beacon's sender has a place for a subtree. That must outweigh the holder twice, so that the two do not
+// change places again.
+func wouldKeep(beacon *wire.Beacon, weight uint32) bool {
+	if weight == 1 {
+		return beacon.Lightest == 0
+	}
+	return weight > 2*max(beacon.Lightest, beacon.LightestBranch)
 }
 
 // Supplied notes that the source has delivered frames, or part of a snapshot.
-func (u *Uplink) Supplied() { u.suppliedAt, u.arrivedAt = u.tree.now, u.tree.now }
+func (u *Uplink) Supplied() { u.suppliedAt, u.arrivedAt, u.tookAt = u.tree.now, u.tree.now, u.tree.now }
 
 // Confirmed notes that a linearizable read has been answered.
 func (u *Uplink) Confirmed() { u.confirmedAt = u.tree.now }
@@ -256,6 +266,8 @@ func (u *Uplink) Confirmed() { u.confirmedAt = u.tree.now }
 func (u *Uplink) PartArrived(from wire.NodeID) {
 	if from == u.Source() {
 		u.partArrivedAt, u.arrivedAt = u.tree.now, u.tree.now
+	} else if u.IsInTeam() && from.IsRelay() && !u.Visits(from) {
+		u.partArrivedAt = u.tree.now
 	}
 }
 
@@ -306,10 +318,13 @@ func (u *Uplink) follow(source *prospect) {
 	if u.source != nil {
 		u.source.visitOwed = true
 	}
-	u.chased, u.path, u.beacon.Commit = chased{}, nil, wire.Tip{}
+	if u.IsInTeam() {
+		u.formerSource, u.formerKey = u.Source(), u.key
+	}
+	u.chased, u.path, u.beacon.Commit, u.key = chased{}, nil, wire.Tip{}, 0
 	if source != nil {
 		source.touchUntil = min(source.touchUntil, t.now+2*t.timers.ElectionTimeout)
-		source.referral, u.lead = wire.Contact{}, nil
+		source.referral, u.lead, u.arrears = wire.Contact{}, nil, source.commit
 	}
 	u.source, u.attempt, u.visitAt = source, u.attempt+1, t.now
 	u.suppliedAt, u.confirmedAt, u.partArrivedAt = t.now, t.now, 0

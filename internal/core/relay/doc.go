@@ -10,7 +10,8 @@
 //
 // # Shape
 //
-// A source has a few usual places (places.go). It refers a newcomer for which it has none to its child with the smallest
+// A source has a few usual places (places.go), and about a third of their holders, its branches, may feed others. It refers a
+// newcomer for which it has no place, and any other child that has a subtree, to the branch with the smallest
 // subtree, so a relay finds its place in a step for each level. A relay that has lost its source asks its ancestors and a few
 // others (search.go), and may have an extra place at once. The source then refers its lightest child downward. A relay
 // refers its heaviest child upward, if that outweighs an uncle twice. A relay that is referred keeps its source until the
@@ -22,10 +23,15 @@
 //
 // Gateways form a tree of their own. Edges are leaves, spread evenly over the relays of their zone (edges.go).
 //
+// # Frames
+//
+// A source sends each frame once, to one child, which passes it to the others (team.go, passing.go). Those that feed nobody do
+// most of that. So every node takes the log in once and sends it about 1.2 times, however many there are.
+//
 // # Who there is
 //
 // Each relay reports a bounded, random sample of its subtree, and the replicas pass a sample of the whole back down
 // (census.go). Clients choose from that.
 //
-// journal/decisions/reads/relay-tree.md has the reasons and the figures.
+// journal/decisions/reads/relay-tree.md and teams.md have the reasons and the figures.
 package relay

@@ -14,6 +14,8 @@ const (
 	edgesPerPlace = 8
 	// mostToursPerComparison bounds the rest between an edge's comparisons, which grows while it stays where it is.
 	mostToursPerComparison = 32
+	// writersEdges is about how many edges of a large cluster take writes. Each then sends a third of the log.
+	writersEdges = 16
 )
 
 func (t *Tree) placeEdge(v *visitor) {
@@ -53,19 +55,44 @@ func (t *Tree) FeedsEdge(id wire.NodeID) bool {
 // Edges lists those that this node's readers should use: the zone's if they are pooled, and otherwise its own. The caller must not change it.
 func (t *Tree) Edges() []wire.Member { return t.edges }
 
-// nameEdges is for a replica of a small cluster, which every edge visits.
+// nameEdges is for a replica. In a small cluster every edge visits it. In a large one it names only those that offer to take writes.
 func (t *Tree) nameEdges(census wire.Census) {
+	areFew := census.Population() <= t.config.Few
 	for i := range census {
 		var edges []wire.Member
 		for _, v := range t.visitors {
-			if v.Self.ID.IsEdge() && census[i].Tier == wire.EdgeTier && v.Zone == census[i].Zone {
+			if v.Self.ID.IsEdge() && census[i].Tier == wire.EdgeTier && v.Zone == census[i].Zone && (areFew || t.offersToWrite(v.Self.ID, census)) {
 				edges = append(edges, wire.Member{ID: v.Self.ID, Addr: v.Self.Addr})
 			}
 		}
-		if len(edges) > 0 && len(edges) <= sampleSize {
-			census[i].Sample, census[i].Count = wire.DistinctMembers(edges), uint32(len(edges))
+		switch edges = wire.DistinctMembers(edges); {
+		case len(edges) == 0:
+		case !areFew:
+			census[i].Sample = edges[:min(len(edges), sampleSize, int(census[i].Count))]
+		case len(edges) <= sampleSize:
+			census[i].Sample, census[i].Count = edges, uint32(len(edges))
 		}
 	}
+}
+
+// WritersEdges lists the edges that clients should send writes to. It is empty if enough gateways or relays are there for that.
+func (t *Tree) WritersEdges() []wire.Member {
+	if !t.needsEdgesForWrites(t.census) {
+		return nil
+	}
+	return t.census.Named(wire.EdgeTier)
+}
+
+func (t *Tree) needsEdgesForWrites(census wire.Census) bool {
+	replicas := len(t.host.Members())
+	return t.HasTeams() && !wire.SparesReplicas(replicas, census.Count(wire.TopGatewayTier)) &&
+		!wire.RelaysTakeAllReaders(replicas, census.Count(wire.TopRelayTier)+census.Count(wire.LowerTier))
+}
+
+// offersToWrite picks the edges of a large cluster that stay in touch with the replicas. It goes by their IDs, so that all agree.
+func (t *Tree) offersToWrite(id wire.NodeID, census wire.Census) bool {
+	const goldenRatio = 0x9E3779B9 // It spreads any run of IDs evenly.
+	return id.IsEdge() && t.needsEdgesForWrites(census) && uint64(uint32(id)*goldenRatio)*uint64(census.Count(wire.EdgeTier))>>32 < writersEdges
 }
 
 // pooledEdges is all of the zone's, if they are known, and enough to take the readers of every follower and relay. Each stream then has one edge.
@@ -75,7 +102,7 @@ func (t *Tree) pooledEdges() (edges []wire.Member) {
 	for _, cohort := range t.census {
 		switch {
 		case cohort.Zone != t.config.Zone:
-		case cohort.Tier == wire.EdgeTier:
+		case cohort.Tier == wire.EdgeTier && t.HasFewRelays():
 			edges = cohort.Sample
 		case cohort.Tier == wire.TopRelayTier || cohort.Tier == wire.LowerTier:
 			relays += int(cohort.Count)

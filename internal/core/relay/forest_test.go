@@ -64,6 +64,7 @@ func (f *forest) add(first wire.NodeID, count int, zones ...string) {
 		if p.Tree = New(config, p, &p.timers, &p.board, f.random); id.IsRelay() {
 			p.standing, p.uplink.contentAt, p.uplink.sparedAt = wire.Lost, f.now, f.now
 		}
+		p.SetFormat(wire.NewestFormat)
 		f.nodes, f.byID[id] = append(f.nodes, p), p
 	}
 }
@@ -148,7 +149,7 @@ func (p *plant) flush() {
 }
 
 func (p *plant) SendTo(id wire.NodeID, _ wire.Incarnation, body wire.Body) {
-	data, envelope := wire.Marshal(nil, &wire.Envelope{From: p.id(), FromIncarnation: 1, To: id, Standing: p.standing, Body: body}), new(wire.Envelope)
+	data, envelope := wire.Marshal(nil, &wire.Envelope{Format: p.format, From: p.id(), FromIncarnation: 1, To: id, Standing: p.standing, Body: body}), new(wire.Envelope)
 	if err := wire.Unmarshal(data, envelope); err != nil {
 		p.forest.t.Fatal(err)
 	}
@@ -171,16 +172,16 @@ func (p *plant) Beacon() *wire.Beacon {
 	return beacon
 }
 
-func (p *plant) Commit() wire.Tip                  { return wire.Tip{LogID: wire.LogID{End: p.commit}} }
-func (p *plant) Members() []wire.Member            { return p.forest.voters }
-func (p *plant) Standing() wire.Standing           { return p.standing }
-func (*plant) Removed() []wire.NodeID              { return nil }
-func (*plant) CommitProof() wire.CommitProof       { return "" }
-func (*plant) HearProof(wire.CommitProof) bool     { return false }
-func (*plant) BeginQuery() uint64                  { return 0 }
-func (*plant) QueriesReady() uint64                { return 0 }
-func (*plant) CacheStart() wire.Position           { return 0 }
-func (*plant) Contradicts(wire.Tip) bool           { return false }
-func (*plant) Supersedes(wire.LogID) bool          { return false }
-func (*plant) FramesAfter(wire.LogID) []wire.Frame { return nil }
-func (*plant) BytesBetween(_, _ wire.Position) int { return 0 }
+func (p *plant) Commit() wire.Tip                       { return wire.Tip{LogID: wire.LogID{End: p.commit}} }
+func (p *plant) Members() []wire.Member                 { return p.forest.voters }
+func (p *plant) Standing() wire.Standing                { return p.standing }
+func (*plant) Removed() []wire.NodeID                   { return nil }
+func (*plant) CommitProof() wire.CommitProof            { return "" }
+func (*plant) HearProof(wire.CommitProof) bool          { return false }
+func (*plant) BeginQuery() uint64                       { return 0 }
+func (*plant) QueriesReady() uint64                     { return 0 }
+func (*plant) CacheStart() wire.Position                { return 0 }
+func (*plant) Contradicts(wire.Tip) bool                { return false }
+func (*plant) Supersedes(wire.LogID) bool               { return false }
+func (*plant) FramesAfter(wire.LogID, int) []wire.Frame { return nil }
+func (*plant) BytesBetween(_, _ wire.Position) int      { return 0 }

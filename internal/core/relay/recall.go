@@ -94,8 +94,8 @@ func (t *Tree) remember(relay rememberedRelay) {
 }
 
 // ToTell is for a replica's nth peer status to another. One that is joining gets the list at once, since this one may be about to leave.
-func (t *Tree) ToTell(peerStatus uint64, isJoining bool) []wire.RelaySeen {
-	if !isJoining && peerStatus%peerStatusesPerRelayList != 0 {
+func (t *Tree) ToTell(peerStatus uint64, hasGivenKeyTo bool) []wire.RelaySeen {
+	if !hasGivenKeyTo && peerStatus%peerStatusesPerRelayList != 0 {
 		return nil
 	}
 	return t.rememberedRelays()

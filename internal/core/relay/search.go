@@ -81,7 +81,7 @@ func (u *Uplink) reviseProspects() {
 		return
 	}
 	nearTheTop := u.source != nil && (!u.source.ID.IsRelay() || !u.isHome(u.source))
-	if nearTheTop || t.HasFewRelays() || t.now < u.writesUntil {
+	if nearTheTop || t.HasFewRelays() || t.now < u.writesUntil || t.offersToWrite(t.id(), t.census) {
 		u.wantReplicas()
 	}
 	if preferred := t.config.Follow; preferred != 0 {

@@ -22,7 +22,9 @@ type visitor struct {
 	wire.Visit  // Its latest, but with the Below of the latest that had one.
 	incarnation wire.Incarnation
 	heardAt     time.Duration
-	next        wire.LogID // Frames up to here have been sent.
+	startedAt   time.Duration // When it first asked for frames in this attempt.
+	movedAt     time.Duration // When Taken last changed.
+	next        wire.LogID    // Frames up to here have been sent.
 	probeOwed   bool
 	strand      uint8
 	queries     []query
@@ -35,6 +37,8 @@ type visitor struct {
 	newsAskedAt time.Duration
 
 	placement
+	membership
+	grudges []grudge
 }
 
 // query waits for a linearizable read of this node's own, which began after the query arrived.
@@ -76,6 +80,9 @@ func (t *Tree) ReceiveVisit(envelope *wire.Envelope, visit *wire.Visit) {
 	}
 	v.showedFalseProof = isFalse
 	t.place(v)
+	if t.subscribed(v) {
+		t.team.settle(v)
+	}
 	beacon := t.beaconFor(v)
 	if visit.Curious {
 		beacon.Census = t.censusUnless(visit.KnownCensus)
@@ -113,8 +120,12 @@ func (t *Tree) update(v *visitor, incarnation wire.Incarnation, visit wire.Visit
 		t.contactsChanged = t.contactsChanged || moved
 		t.stale = t.stale || moved || v.Source != visit.Source || v.Zone != visit.Zone || visit.Lists && !sameCensus(v.Below, visit.Below)
 	}
+	if v.Taken != visit.Taken {
+		v.movedAt = t.now
+	}
 	if v.incarnation != incarnation || visit.Attempt > v.Attempt {
-		*v = visitor{Visit: visit, incarnation: incarnation, next: visit.Taken.LogID, placement: v.placement, heardAt: v.heardAt}
+		*v = visitor{Visit: visit, incarnation: incarnation, next: visit.Taken.LogID, placement: v.placement, heardAt: v.heardAt, grudges: v.grudges}
+		v.startedAt = t.now
 	} else if visit.Attempt == v.Attempt && visit.Taken.End >= v.Taken.End {
 		v.Visit, v.probeOwed = visit, visit.Taken == v.Taken
 	}
@@ -130,6 +141,7 @@ func (t *Tree) beaconFor(v *visitor) *wire.Beacon {
 	beacon.FalseProof, beacon.Echo = v.showedFalseProof, v.SentAt
 	beacon.Zone, beacon.Path = t.config.Zone, t.path()
 	beacon.Full, beacon.Referral, beacon.Lightest, beacon.Crowding = v.full, v.referral, v.lightest, v.crowding
+	beacon.LightestBranch, beacon.Team = v.lightestBranch, t.team.keyFor(v)
 	if v.seated && !v.Self.ID.IsGateway() {
 		beacon.Proof, beacon.Share = t.host.CommitProof(), t.shareIn(v.Zone)
 	}
@@ -175,7 +187,7 @@ func (t *Tree) isChild(v *visitor) bool {
 // subscribed reports whether a visitor is waiting for frames.
 func (t *Tree) subscribed(v *visitor) bool { return t.isChild(v) && !v.Self.ID.IsGateway() }
 
-// sendCommitted sends what the window allows. If the relay has stood still since its last visit, an empty message
+// sendCommitted sends what the window allows of the frames that are not dealt out. If the relay has stood still since its last visit, an empty message
 // follows, by which it can tell that some were lost.
 func (t *Tree) sendCommitted(v *visitor) {
 	if !t.subscribed(v) || t.host.Contradicts(v.Taken) {
@@ -185,30 +197,26 @@ func (t *Tree) sendCommitted(v *visitor) {
 	if v.Distant {
 		window *= DistantWindows
 	}
-	for v.Taken.End >= t.host.CacheStart() && t.host.BytesBetween(v.Taken.End, v.next.End) < window {
-		frames := t.host.FramesAfter(v.next)
+	isDealtTo := t.team.hasGivenKeyTo(v)
+	for !isDealtTo && v.Taken.End >= t.host.CacheStart() && t.host.BytesBetween(v.Taken.End, v.next.End) < window {
+		frames := t.host.FramesAfter(v.next, wire.MaxMessageBytes)
 		if len(frames) == 0 {
 			break
 		}
-		message := &wire.Replicate{Attempt: v.Attempt, After: v.next, Proof: t.host.CommitProof(), Frames: frames}
-		if v.Distant {
-			v.strand = (v.strand + 1) % wire.MaxStrands
-			message.Strand = v.strand
-		}
-		t.host.SendTo(v.Self.ID, v.incarnation, message)
+		t.team.sendFrames(v, v.next, frames, nil)
 		v.next = frames[len(frames)-1].LogID()
 	}
-	if v.probeOwed && v.next != v.Taken.LogID {
-		t.host.SendTo(v.Self.ID, v.incarnation, &wire.Replicate{Attempt: v.Attempt, After: v.next})
+	if v.probeOwed && v.sentItself().End > v.Taken.End {
+		t.host.SendTo(v.Self.ID, v.incarnation, &wire.Replicate{Attempt: v.Attempt, After: v.sentItself()})
 	}
 	v.probeOwed = false
 }
 
-// Needed lowers a position to the start of the oldest frame that a child has yet to be sent from the cache.
+// Needed lowers a position to the start of the oldest frame that a child has yet to be sent from the cache, or may have to be sent again.
 func (t *Tree) Needed(needed wire.Position) wire.Position {
 	for _, v := range t.visitors {
-		if t.subscribed(v) && v.next.End >= t.host.CacheStart() {
-			needed = min(needed, v.next.End)
+		if sent := v.sentItself().End; t.subscribed(v) && sent >= t.host.CacheStart() {
+			needed = min(needed, sent)
 		}
 	}
 	return needed

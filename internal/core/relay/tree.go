@@ -28,7 +28,7 @@ type Config struct {
 
 // Shape is the sizes of the tree. Zero means the default. The simulator shrinks them, so that a few relays behave as many do.
 type Shape struct {
-	Fanout int // The relays that a node usually feeds.
+	Fanout int // The relays that a replica usually feeds. A relay's places follow from it.
 	// Few is the most relays that all visit the replicas, take writes, and are named in a Kafka broker's metadata.
 	Few int
 }
@@ -63,8 +63,9 @@ type Host interface {
 	// gone on to a later term without passing a mark.
 	Contradicts(wire.Tip) bool
 	Supersedes(wire.LogID) bool
-	// FramesAfter is one message's worth of cached, committed frames, or none if the log does not pass the mark.
-	FramesAfter(wire.LogID) []wire.Frame
+	// FramesAfter is the cached, committed frames that fit in one message and in so many bytes, but at least one. It is none if the
+	// log does not pass the mark.
+	FramesAfter(mark wire.LogID, bytes int) []wire.Frame
 	BytesBetween(from, to wire.Position) int
 }
 
@@ -76,12 +77,17 @@ type Tree struct {
 	board  *notice.Board
 	random *rand.Rand
 	now    time.Duration
+	format wire.Format
 
 	uplink   *Uplink // Nil on a replica.
 	visitors []*visitor
+	team     team
 	// What the visitors were last told.
 	announcedLeader wire.NodeID
 	announcedPath   []wire.Contact
+	// The last child that was sent up to a vacant place. The next waits until that would be known to be filled.
+	lifted   wire.NodeID
+	liftedAt time.Duration
 
 	survey
 	recall
@@ -91,12 +97,18 @@ type Tree struct {
 func New(config Config, host Host, timers *timing.Timers, board *notice.Board, random *rand.Rand) *Tree {
 	config.Fanout, config.Few = cmp.Or(config.Fanout, usualFanout), cmp.Or(config.Few, usualFew)
 	t := &Tree{config: config, host: host, timers: timers, board: board, random: random}
-	if t.id().IsRelay() {
+	if t.team.tree = t; t.id().IsRelay() {
 		t.uplink = &Uplink{tree: t}
 	}
 	t.hearOfRelays(config.Remembered)
 	return t
 }
+
+// SetFormat tells the tree the cluster's.
+func (t *Tree) SetFormat(format wire.Format) { t.format = format }
+
+// HasTeams reports whether sources deal the log out.
+func (t *Tree) HasTeams() bool { return t.format >= teamsFormat }
 
 // Uplink is nil on a replica.
 func (t *Tree) Uplink() *Uplink { return t.uplink }
@@ -125,6 +137,7 @@ func (t *Tree) Advance() {
 // Emit sends what the relays below this node are owed.
 func (t *Tree) Emit() {
 	t.announce()
+	t.team.deal()
 	for _, v := range t.visitors {
 		t.sendCommitted(v)
 		t.answerQueries(v)

@@ -65,11 +65,12 @@ func (f *forest) checkShape() (s shape) {
 
 func TestNoNodesCostsGrowWithTheCluster(t *testing.T) {
 	t.Parallel()
+	const places = 10
 	for _, relays := range []int{10, 100, 1000} {
 		f := newForest(t, 1)
 		f.add(wire.FirstRelay, relays) // All at once.
 		f.run(16 * time.Second)
-		if s := f.checkShape(); s.children > usualFanout || s.voterPeers > 16 || s.relayPeers > 5+usualFanout || max(s.voterBytes, s.relayBytes) > 16<<10 {
+		if s := f.checkShape(); s.children > places || s.voterPeers > 16 || s.relayPeers > 5+places || s.voterBytes > 16<<10 || s.relayBytes > places*4<<10 {
 			t.Errorf("with %d relays, some node does too much", relays)
 		}
 	}

@@ -36,6 +36,7 @@ type Uplink struct {
 
 	choice
 	search
+	passing
 }
 
 // Conditions are what the rest of a relay knows and its choice of source must respect.
@@ -44,6 +45,7 @@ type Conditions struct {
 	HasGap  bool
 	Waiting bool // A linearizable read has not been answered.
 	Readers int
+	Beyond  wire.Position // The end of the furthest frame that waits for an earlier one, or 0.
 }
 
 // chased is a commit position of the source's, when it was heard, and until when it covers the cluster's commits.
@@ -157,7 +159,9 @@ func (u *Uplink) ReceiveBeacon(envelope *wire.Envelope, beacon *wire.Beacon) {
 	if from != u.source || from.full || from.below {
 		return
 	}
-	u.beacon = *beacon
+	if u.beacon = *beacon; beacon.Team != 0 && beacon.Team != u.key {
+		u.key, u.visitAt = beacon.Team, t.now
+	}
 	if len(u.path) == 0 {
 		u.reportSource()
 	}
@@ -208,7 +212,7 @@ func (u *Uplink) noteProspect(p *prospect, envelope *wire.Envelope, beacon *wire
 	p.zone, p.commit, p.depth, p.behind = beacon.Zone, beacon.Commit.End, len(beacon.Path), beacon.Behind
 	p.rooted = !p.ID.IsRelay() || p.depth > 0 && !beacon.Path[p.depth-1].ID.IsRelay()
 	p.below = p.depth > maxDepth || slices.ContainsFunc(beacon.Path, func(above wire.Contact) bool { return above.ID == t.id() })
-	p.full, p.vacant, p.referral, p.crowding = beacon.Full, beacon.Lightest == 0, beacon.Referral, min(beacon.Crowding, maxCount)
+	p.full, p.vacant, p.referral, p.crowding = beacon.Full, beacon.Lightest == 0 && wouldKeep(beacon, t.subtree(wire.Subtree{Nodes: 1}).Nodes), beacon.Referral, min(beacon.Crowding, maxCount)
 	u.heard, p.heardAt, p.bypassed = true, t.now, false
 }
 
@@ -247,7 +251,7 @@ func (u *Uplink) Emit() (touring bool) {
 	}
 	// The source's window reopens with each visit.
 	taken := t.host.Commit()
-	hungry := u.told < t.host.CacheStart() || t.host.BytesBetween(u.told, taken.End) >= t.config.WindowBytes/4
+	hungry := u.told < t.host.CacheStart() || t.host.BytesBetween(u.told, taken.End) >= t.config.WindowBytes/4 || u.wantsMore() || u.hasNewsOfALateFrame()
 	for _, p := range u.prospects {
 		if u.belowChanged {
 			p.listAt = 0
@@ -273,6 +277,9 @@ func (u *Uplink) visitTo(p *prospect, taken wire.Tip, touring bool) *wire.Visit 
 		Source: u.Source(), Attempt: u.attempt, Pinned: p.ID == t.config.Follow, Distant: u.isDistant(p),
 		Seeking: p == u.lead || p == u.source || !u.fit(u.source), Urgent: admitted || t.now-u.contentAt > newcomersPatience,
 		Reading: admitted && u.Leader() != 0, Subtree: wire.Subtree{Nodes: 1}, Disks: t.Disks(), Laggard: t.Laggard(),
+	}
+	if p == u.source {
+		visit.Team, visit.Beyond = u.key, u.conditions.Beyond
 	}
 	if visit.Reading {
 		visit.Subtree.Reading, visit.Subtree.Readers = 1, uint32(u.conditions.Readers)

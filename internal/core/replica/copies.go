@@ -10,7 +10,7 @@ import (
 
 // copies decides which nodes get a proxy's copy of a bundle, and so which can be sent frames that only refer to it.
 //
-// In one zone, those are the replicas and the relays that they feed. Across zones a bundle enters each zone once. It enters the
+// In one zone, those are the replicas, and until there are teams the relays that they feed. Across zones a bundle enters each zone once. It enters the
 // leader's as the Forward, and the leader sends whole frames to the one follower beside it. It enters any other by a copy to one
 // follower, which passes it on. Relays then get whole frames from their sources.
 //
@@ -49,7 +49,7 @@ func (c *copies) send(now time.Duration, bundle wire.Bundle) {
 		c.node.SendTo(there[c.turn%len(there)], 0, &wire.BundleCopy{Bundle: bundle, PassOn: len(there) > 1})
 		followers = slices.DeleteFunc(followers, isThere)
 	}
-	if tree.SpansZones() || census.Population() == 0 {
+	if tree.SpansZones() || census.Population() == 0 || tree.HasTeams() {
 		return
 	}
 	if len(c.gathered) == 0 {
@@ -95,7 +95,7 @@ func (c *copies) sendToRelays(now time.Duration) (wakeAt time.Duration) {
 func (c *copies) copiedRelays() []wire.Member {
 	census, _ := c.node.Tree().Census()
 	for _, cohort := range census {
-		if cohort.Tier == wire.TopRelayTier && cohort.Zone == census[0].Zone && !c.node.Tree().SpansZones() {
+		if cohort.Tier == wire.TopRelayTier && cohort.Zone == census[0].Zone && !c.node.Tree().SpansZones() && !c.node.Tree().HasTeams() {
 			return cohort.Sample // The replicas come first in a census.
 		}
 	}

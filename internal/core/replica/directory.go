@@ -56,15 +56,10 @@ func (r *Replica) reviseDirectory() (everyone []wire.Member) {
 // list works out what clients are told of a census.
 func (d *directory) list(census wire.Census, tree *relay.Tree) {
 	var relays []wire.Member
-	for _, relay := range census.Named(wire.TopRelayTier, wire.TopGatewayTier, wire.LowerTier) {
+	for _, relay := range append(census.Named(wire.TopRelayTier, wire.TopGatewayTier, wire.LowerTier), tree.WritersEdges()...) {
 		relays = append(relays, wire.Member{ID: relay.ID, Addr: relay.Addr})
 	}
-	layout := wire.Layout{Zones: tree.Zones(), Partial: census.IsPartial(), Edges: tree.Edges()}
-	for _, cohort := range census {
-		if cohort.Tier == wire.EdgeTier {
-			layout.AllEdges += uint64(cohort.Count)
-		}
-	}
+	layout := wire.Layout{Zones: tree.Zones(), Partial: census.IsPartial(), Edges: tree.Edges(), AllEdges: uint64(census.Count(wire.EdgeTier))}
 	if !tree.HasFewRelays() {
 		for _, lower := range census.Named(wire.LowerTier) {
 			layout.Lower = append(layout.Lower, lower.ID)

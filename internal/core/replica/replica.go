@@ -201,6 +201,7 @@ func (r *Replica) Flush(now Now) *Effects {
 		if r.node.Source() != 0 {
 			r.store.AcceptVerdict()
 		}
+		r.node.Tree().SetFormat(r.formats.current)
 		r.expandFrames()
 		r.advanceRecall()
 		r.node.Advance()

@@ -28,13 +28,23 @@ const (
 	TopRelayTier               // A replica feeds these.
 	TopGatewayTier             // And these take their news from one.
 	LowerTier                  // All other relays and gateways.
-	EdgeTier                   // It has no sample. Only an edge's source tells clients of it.
+	EdgeTier                   // Only a replica samples it: whole in a small cluster, and otherwise those that take writes.
 )
 
 // Population counts the nodes that are not replicas.
 func (s Census) Population() (count int) {
 	for _, cohort := range s {
 		if cohort.Tier != ReplicaTier {
+			count += int(cohort.Count)
+		}
+	}
+	return count
+}
+
+// Count is the size of a tier, in all zones.
+func (s Census) Count(tier Tier) (count int) {
+	for _, cohort := range s {
+		if cohort.Tier == tier {
 			count += int(cohort.Count)
 		}
 	}

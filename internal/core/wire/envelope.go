@@ -23,7 +23,7 @@ type Envelope struct {
 	From            NodeID
 	FromIncarnation Incarnation
 	To              NodeID
-	ToIncarnation   Incarnation // Only a PeerStatus, a Visit, a Beacon or a BundleCopy may be addressed to a run that has ended, or to none.
+	ToIncarnation   Incarnation // Only a PeerStatus, a Visit, a Beacon, a BundleCopy or a team's Replicate may be addressed to a run that has ended, or to none.
 	Term            Term
 	Standing        Standing    // The sender's.
 	HeirOf          Incarnation // The run whose memory mark an Unproven sender started with, or 0.

@@ -54,6 +54,10 @@ type Visit struct {
 
 	Disks   RelayDisks // Of the relay and those below it.
 	Laggard Laggard    // The same.
+
+	// Team, from format 9, repeats the source's. Beyond is the end of the furthest frame that waits for an earlier one, or 0.
+	Team   uint64
+	Beyond Position
 }
 
 // Subtree sums up a part of the tree of relays.
@@ -100,6 +104,10 @@ type Beacon struct {
 	Referral Contact
 	// Lightest is the size of the smallest subtree that holds one of the sender's usual places, or 0 if a place is vacant.
 	Lightest uint32
+	// LightestBranch, from format 9, is the same for the places whose holders may feed others.
+	LightestBranch uint32
+	// Team, from format 9, is a key that the sender's children show when they pass its frames to each other, or 0.
+	Team uint64
 	// Crowding is what an edge compares relays by: how many edges the sender has, and more if its readers need none.
 	Crowding uint32
 
@@ -125,6 +133,10 @@ func (v *Visit) Fields(c *Codec) {
 	Uint(c, &v.KnownCensus)
 	v.Disks.Fields(c)
 	v.Laggard.Fields(c)
+	if c.Since(9) {
+		Uint(c, &v.Team)
+		Uint(c, &v.Beyond)
+	}
 }
 
 func (b *Beacon) Fields(c *Codec) {
@@ -145,6 +157,10 @@ func (b *Beacon) Fields(c *Codec) {
 	b.Census.Fields(c)
 	List(c, &b.Members)
 	Each(c, &b.Removed, Uint)
+	if c.Since(9) {
+		Uint(c, &b.LightestBranch)
+		Uint(c, &b.Team)
+	}
 }
 
 // SparesReplicas reports whether there are so many relays that writers should use only those.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 )
 
@@ -76,5 +77,8 @@ func (s *Settings) drawTree(seed uint64) {
 		s.Unpinned = tree.OneIn(2)
 		s.Replica.Limits.Tree.Fanout, s.Replica.Limits.Tree.Few = chance.Pick(tree, 0, 1), chance.Pick(tree, 0, 1)
 		s.Edge = tree.OneIn(2)
+	}
+	if s.Relays > 2 && s.Zones == 0 {
+		s.Team = chance.Pick(tree, 0, 2, int(wire.FirstRelay))
 	}
 }

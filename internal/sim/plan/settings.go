@@ -18,6 +18,8 @@ type Settings struct {
 	Replicas int
 	// Relays start with the cluster. The second and the third each prefer the one before as their source.
 	Relays int
+	// Team, if not 0, is the node that all other relays prefer instead, so that they pass frames to each other.
+	Team int
 	// Zones is how many the replicas are dealt out over. The relays are dealt over one more, which has no replica.
 	Zones int
 	// Unpinned leaves every relay to choose its source. It is off so that a plan knows the tree. See journal/decisions/reads/relay-tree.md.
@@ -152,7 +154,7 @@ func (s *Settings) list() []setting {
 	config, limits, timing, mix := &s.Replica, &s.Replica.Limits, &s.Replica.Timing, &s.Traffic
 	return []setting{
 		{"seed", &s.Seed}, {"replicas", &s.Replicas}, {"relays", &s.Relays}, {"gateway", &s.Gateway},
-		{"edge", &s.Edge}, {"zones", &s.Zones}, {"unpinned", &s.Unpinned}, {"relay-fanout", &limits.Tree.Fanout}, {"few-relays", &limits.Tree.Few},
+		{"team", &s.Team}, {"edge", &s.Edge}, {"zones", &s.Zones}, {"unpinned", &s.Unpinned}, {"relay-fanout", &limits.Tree.Fanout}, {"few-relays", &limits.Tree.Few},
 		{"old-release", &s.OldRelease}, {"may-lose", &s.MayLose}, {"may-halt", &s.MayHalt},
 		{"rehearse", &s.Rehearse}, {"by-reference", &s.ByReference}, {"whole-copies", &s.WholeCopies},
 		{"strict-recovery", &config.StrictRecovery}, {"archive", &config.HasArchive},

@@ -19,11 +19,29 @@ func checkEdgesShares(t *testing.T, relays int) {
 	run := options(t, parse(t, load), relays, "rack")
 	run.Edges = 8
 	var in, out float64
-	for _, edge := range passes(t, run).Simulated.Nodes[5+relays:] {
-		in, out = in+edge.InMBPerS, out+edge.OutMBPerS
+	result := passes(t, run)
+	for i, edge := range result.Simulated.Nodes[5+relays:] {
+		written := result.Replicas[5+relays+i].Took * logMBPerS // Which it sends on to the replicas.
+		in, out = in+edge.InMBPerS-written, out+edge.OutMBPerS-edge.ToPeersMBPerS
 	}
 	within(t, "the copies of the log that the edges take in", in/logMBPerS, 0.9, 1.3)
 	within(t, "their share of what is read", out/readMBPerS, 0.9, 1.3)
+}
+
+func TestEdgesTakeTheWritesWhereThereAreNoGateways(t *testing.T) {
+	t.Parallel()
+	// A writer asks for news of the nodes every five seconds.
+	const load = "seconds = 0.5\nwarmup_seconds = 8\n[streams]\ncount = 10\n[[producers]]\ncount = 40\nrate = 200\n" +
+		"[[consumers]]\ncount = 40\nstreams = 1\n"
+	for _, size := range []struct{ relays, edges int }{{0, 4}, {2, 40}} {
+		run := options(t, parse(t, load), size.relays, "rack")
+		run.Edges = size.edges
+		var took float64
+		for _, edge := range passes(t, run).Replicas[5+size.relays:] {
+			took += edge.Took
+		}
+		within(t, fmt.Sprintf("the edges' share of the writes, with %+v", size), took, 0.9, 1.01)
+	}
 }
 
 func TestReadersGoOnWhenATenthOfALargeClusterIsCutOff(t *testing.T) {

@@ -12,6 +12,8 @@ const (
 	LateReadShared      Name = "edge.late-read-shared"
 	ReadShared          Name = "edge.read-shared"
 	SourceFound         Name = "relay.source-found"
+	FramesPassed        Name = "relay.frames-passed"
+	FramesDealtAgain    Name = "relay.frames-dealt-again"
 	LeaderLostQuorum    Name = "leader.lost-quorum"
 	LeaderStuck         Name = "leader.stuck"
 	LeaderChallenged    Name = "leader.challenged"
@@ -131,7 +133,7 @@ func All() []Name {
 	return []Name{
 		ElectionStarted, ElectionWon, ElectionWonByAll, ElectionUnconfirmed, BetterLogAwaited, Waiting, ResumeOrdered, LeaderFound,
 		LeaderLostQuorum, LeaderStuck, LeaderChallenged, HandoverStarted, HandoverForDisk, HandoverAbandoned,
-		MembershipChanged, MembershipUndone, SourceFound, ReadShared, LateReadShared,
+		MembershipChanged, MembershipUndone, SourceFound, FramesPassed, FramesDealtAgain, ReadShared, LateReadShared,
 
 		SuffixTruncated, TruncatedWhileWriting, CommittedAheadOfDisk, RetryMetUncommitted, RetryMetCommitted,
 		RetryBeyondWindow, WriteForwarded, WriteAbandoned, ClientExpired, StateLent, DecidedWithoutState,

@@ -1,0 +1,363 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/wire"
+)
+
+// This file has a source send the log once, however many relays it feeds. Its children in its own zone are a team. It deals the
+// frames out among them, and each passes its share to the rest. The source alone decides who passes what, message by message, so
+// nothing has to be agreed on or mended when a child comes or goes. See journal/decisions/reads/teams.md.
+
+const (
+	// teamsFormat is the first in which relays pass frames to each other.
+	teamsFormat wire.Format = 9
+	// dealtBytes bounds a message of several frames. Its passer sends the copies one after another, so small ones arrive sooner.
+	dealtBytes = 32 << 10
+	// teamWindows is the most of the usual windows that a member may have unacknowledged, since it takes nothing while one passer is late.
+	teamWindows = 4
+	// leastWindowBytes lets a member catch up while the log is quiet.
+	leastWindowBytes = 256 << 10
+	// quietShare is the part of a window that, in a tour or two, is too little to be worth the connections between members.
+	quietShare = 256
+	// mostToursShunned bounds how long a member is sent nothing by way of a passer that has failed it.
+	mostToursShunned = 64
+)
+
+// team is the source's record of its dealing.
+type team struct {
+	tree    *Tree
+	key     uint64     // Admits a member's messages to the others. It is 0 until there have been two members.
+	members []*visitor // Scratch.
+
+	recentBytes int // Halved in each tour.
+	measuredTo  wire.Position
+	// spareBytes is how much more it may itself send to members that shun their passer. In an overload many do, for no good reason.
+	spareBytes int
+	halvedAt   time.Duration
+}
+
+// membership is one visitor's part in that.
+type membership struct {
+	// hands is what has been dealt to it and not yet taken, in order.
+	hands []hand
+	load  int // What it has lately had to send, beyond what the least loaded has.
+	// introduced is the members whose addresses it has been given since introducedAt.
+	introduced   []wire.NodeID
+	introducedAt time.Duration
+}
+
+// hand is one message's frames, on their way to one member.
+type hand struct {
+	after, last wire.LogID
+	via         wire.NodeID // 0 if the source has sent it itself.
+	dealtAt     time.Duration
+}
+
+// grudge keeps a member's frames away from one passer.
+type grudge struct {
+	against       wire.NodeID
+	until, length time.Duration
+}
+
+func (m *team) mayJoin(v *visitor) bool {
+	return m.tree.HasTeams() && m.tree.subscribed(v) && v.Zone == m.tree.config.Zone && !v.Distant
+}
+
+// keyFor is what a beacon says of the team.
+func (m *team) keyFor(v *visitor) uint64 {
+	if !m.mayJoin(v) {
+		return 0
+	}
+	if m.key == 0 && slices.ContainsFunc(m.tree.visitors, func(other *visitor) bool { return other != v && m.mayJoin(other) }) {
+		m.key = m.tree.random.Uint64() | 1
+	}
+	return m.key
+}
+
+func (m *team) has(v *visitor) bool {
+	return v.Team != 0 && v.Team == m.key && m.mayJoin(v)
+}
+
+// hasGivenKeyTo reports whether a child has been given the key. What it lacks waits until it has shown that, however long a full link
+// makes it take, and is then dealt together with what others lack.
+func (m *team) hasGivenKeyTo(v *visitor) bool {
+	return m.key != 0 && m.mayJoin(v)
+}
+
+// deal sends the members what they lack. Those that have been sent the same go on together, the furthest behind first, so that
+// they merge with the next.
+func (m *team) deal() {
+	members := m.members[:0]
+	for _, v := range m.tree.visitors {
+		if m.has(v) && v.Taken.End >= m.tree.host.CacheStart() && !m.tree.host.Contradicts(v.Taken) {
+			members = append(members, v)
+		}
+	}
+	if m.members = members; len(members) > 0 {
+		m.measure()
+	}
+	slices.SortStableFunc(members, func(a, b *visitor) int { return cmp.Compare(a.next.End, b.next.End) })
+	for len(members) > 0 {
+		level := 1
+		for level < len(members) && members[level].next == members[0].next {
+			level++
+		}
+		until := m.tree.host.Commit().End
+		if level < len(members) {
+			until = min(until, members[level].next.End)
+		}
+		takers := m.takersAmong(members[:level], level < len(members))
+		var frames []wire.Frame
+		if len(takers) > 0 && takers[0].next.End < until {
+			frames = m.tree.host.FramesAfter(takers[0].next, min(dealtBytes, m.tree.host.BytesBetween(takers[0].next.End, until)))
+		}
+		if len(frames) == 0 {
+			members = members[level:]
+			continue
+		}
+		m.dealFrames(frames, takers)
+		slices.SortStableFunc(members, func(a, b *visitor) int { return cmp.Compare(a.next.End, b.next.End) })
+	}
+}
+
+// takersAmong is those of some level members that are to be sent more now. They go at the pace of the fastest, and one is left out
+// only if it is far behind that. Otherwise a full link would part them, as each one's window opened at another time.
+//
+// Newcomers that are behind wait for a moment, since a dead relay's children all come at once, and lack the same.
+func (m *team) takersAmong(level []*visitor, areBehind bool) (takers []*visitor) {
+	t, window, mayGoOn := m.tree, m.window(areBehind), false
+	for _, v := range level {
+		if ahead := t.host.BytesBetween(v.Taken.End, v.next.End); ahead < 2*m.window(false) {
+			takers = append(takers, v)
+			mayGoOn = mayGoOn || ahead < window && (!areBehind || t.now-v.startedAt >= t.timers.Heartbeat/2)
+		}
+	}
+	if !mayGoOn {
+		return nil
+	}
+	return takers
+}
+
+// window is a fraction of a second of the log, whatever its rate, and all that are behind share half of that. A backlog that was sent
+// at once would hold up all else on the link for seconds. Relays would then leave, and each be sent its backlog again elsewhere.
+func (m *team) window(areBehind bool) int {
+	usual := m.tree.config.WindowBytes
+	window := min(max(m.recentBytes/2, min(usual, leastWindowBytes)), teamWindows*usual/2)
+	if !areBehind {
+		return window
+	}
+	levels := 0
+	for i := 1; i < len(m.members); i++ {
+		if m.members[i].next != m.members[i-1].next {
+			levels++
+		}
+	}
+	return max(window/2/max(levels, 1), 1)
+}
+
+func (m *team) dealFrames(frames []wire.Frame, takers []*visitor) {
+	after, last := frames[0].After(), frames[len(frames)-1].LogID()
+	for _, v := range takers {
+		v.hands, v.next = append(v.hands, hand{after: after, last: last}), last
+	}
+	m.route(frames, takers, m.recentBytes > m.tree.config.WindowBytes/quietShare)
+}
+
+// route sends frames to the members that have a hand of them: by way of one, if they may be passed.
+func (m *team) route(frames []wire.Frame, takers []*visitor, mayPass bool) {
+	after, last := frames[0].After(), frames[len(frames)-1].LogID()
+	var passer *visitor
+	if mayPass && len(takers) > 1 {
+		passer = m.choosePasser(takers)
+	}
+	bytes := m.tree.host.BytesBetween(after.End, last.End)
+	m.spareBytes = min(m.spareBytes+bytes/4, max(m.window(false)/4, bytes))
+	var passTo []wire.Contact
+	for _, v := range takers {
+		dealt := v.handEnding(last.End)
+		if dealt.via, dealt.dealtAt = 0, m.tree.now; v == passer {
+			continue
+		}
+		if passer == nil {
+			m.sendFrames(v, after, frames, nil)
+		} else if m.shuns(v, passer) && m.spareBytes >= bytes {
+			m.spareBytes -= bytes
+			m.sendFrames(v, after, frames, nil)
+		} else {
+			dealt.via, passTo = passer.Self.ID, append(passTo, m.introduce(v, passer))
+		}
+	}
+	if passer != nil {
+		m.sendFrames(passer, after, frames, passTo)
+		m.charge(takers, passer, bytes, len(passTo))
+	}
+}
+
+// handEnding is nil if the member has no such hand.
+func (v *visitor) handEnding(end wire.Position) *hand {
+	at, found := slices.BinarySearchFunc(v.hands, end, func(h hand, end wire.Position) int { return cmp.Compare(h.last.End, end) })
+	if !found {
+		return nil
+	}
+	return &v.hands[at]
+}
+
+func (m *team) sendFrames(v *visitor, after wire.LogID, frames []wire.Frame, passTo []wire.Contact) {
+	message := &wire.Replicate{Attempt: v.Attempt, After: after, Proof: m.tree.host.CommitProof(), Frames: frames, PassTo: passTo}
+	if v.Distant {
+		v.strand = (v.strand + 1) % wire.MaxStrands
+		message.Strand = v.strand
+	}
+	m.tree.host.SendTo(v.Self.ID, v.incarnation, message)
+}
+
+// measure counts what has been committed since it last did.
+func (m *team) measure() {
+	t := m.tree
+	if tours := (t.now - m.halvedAt) / t.tourPause(); tours > 0 {
+		m.recentBytes, m.halvedAt = m.recentBytes>>tours, t.now
+	}
+	commit := t.host.Commit().End
+	if m.measuredTo >= t.host.CacheStart() && m.measuredTo != 0 {
+		m.recentBytes += t.host.BytesBetween(m.measuredTo, commit)
+	}
+	m.measuredTo = commit
+}
+
+// choosePasser takes the least loaded of those that seem sound. It takes one even if none does: in an overload all seem slow, and
+// the source could least of all afford to send to each.
+func (m *team) choosePasser(takers []*visitor) (passer *visitor) {
+	passerIsSound := false
+	for _, v := range takers {
+		shunned := 0
+		for _, other := range takers {
+			if m.shuns(other, v) {
+				shunned++
+			}
+		}
+		isSound := 2*shunned < len(takers)-1 && !m.isSilent(v)
+		if passer == nil || isSound && !passerIsSound || isSound == passerIsSound && v.load < passer.load {
+			passer, passerIsSound = v, isSound
+		}
+	}
+	return passer
+}
+
+// charge evens out what the members send. One that feeds relays of its own sends them every byte once.
+func (m *team) charge(takers []*visitor, passer *visitor, bytes, copies int) {
+	least := passer.load
+	passer.load += bytes * copies
+	for _, v := range takers {
+		if v.weight() > 1 {
+			v.load += bytes
+		}
+		v.load = min(max(v.load-least, 0), m.tree.config.WindowBytes+bytes*len(takers))
+	}
+}
+
+// introduce leaves out an address that the passer has lately been given.
+func (m *team) introduce(v, passer *visitor) wire.Contact {
+	if m.tree.now-passer.introducedAt > m.tree.tourPause() {
+		passer.introduced, passer.introducedAt = passer.introduced[:0], m.tree.now
+	}
+	if slices.Contains(passer.introduced, v.Self.ID) {
+		return wire.Contact{ID: v.Self.ID}
+	}
+	passer.introduced = append(passer.introduced, v.Self.ID)
+	return v.contact()
+}
+
+// isSilent reports whether a child has gone, or missed a visit.
+func (m *team) isSilent(v *visitor) bool {
+	return v == nil || !m.tree.isChild(v) || m.tree.now-v.heardAt > m.tree.visitPause()+m.tree.timers.Heartbeat
+}
+
+func (m *team) shuns(v, passer *visitor) bool {
+	return slices.ContainsFunc(v.grudges, func(g grudge) bool { return g.against == passer.Self.ID && m.tree.now < g.until })
+}
+
+// settle forgets the hands that a member has taken. If the next is overdue, all that its passer owes is dealt again.
+func (m *team) settle(v *visitor) {
+	for len(v.hands) > 0 && v.hands[0].last.End <= v.Taken.End {
+		v.hands = v.hands[1:]
+	}
+	if len(v.hands) == 0 || v.hands[0].via == 0 || v.hands[0].after.End > v.Taken.End || !m.isOverdue(v) {
+		return
+	}
+	late := v.hands[0]
+	for _, other := range m.awaiting(late) {
+		if other == v || other.heardAt-late.dealtAt > m.tree.timers.Heartbeat/2 {
+			m.bearGrudge(other, late.via)
+		}
+	}
+	for i := range v.hands {
+		owed := v.hands[i]
+		if owed.via != late.via {
+			continue
+		}
+		var frames []wire.Frame
+		if owed.after.End >= m.tree.host.CacheStart() {
+			frames = m.tree.host.FramesAfter(owed.after, m.tree.host.BytesBetween(owed.after.End, owed.last.End))
+		}
+		if len(frames) == 0 {
+			v.hands[i].via = 0 // The next probe has the member start again.
+		} else {
+			m.tree.board.Trace(notice.FramesDealtAgain)
+			m.route(frames, m.awaiting(owed), true)
+		}
+	}
+}
+
+// awaiting lists the children that are not known to have got a hand from its passer.
+func (m *team) awaiting(owed hand) (children []*visitor) {
+	for _, v := range m.tree.visitors {
+		if same := v.handEnding(owed.last.End); same != nil && *same == owed && m.tree.subscribed(v) {
+			children = append(children, v)
+		}
+	}
+	return children
+}
+
+// isOverdue judges a member's first hand by a later one that has overtaken it, and not by the clock alone. When a link is full
+// all are late, and to send them again would fill it more.
+func (m *team) isOverdue(v *visitor) bool {
+	const slowestByte = 100 * time.Nanosecond
+	first := v.hands[0]
+	waited := m.tree.now - first.dealtAt
+	if waited < 3*m.tree.timers.Heartbeat/2 {
+		return false
+	}
+	if later := v.handEnding(v.Beyond); later != nil && waited > 3*m.tree.timers.Heartbeat/2+2*(m.tree.now-later.dealtAt) {
+		return true
+	}
+	passer := m.tree.visitor(first.via)
+	sending := time.Duration(len(m.members)*m.tree.host.BytesBetween(first.after.End, first.last.End)) * slowestByte
+	return v.probeOwed && m.isSilent(passer) || m.tree.now-max(v.movedAt, first.dealtAt) > m.tree.timers.ElectionTimeout+sending
+}
+
+// bearGrudge lasts longer each time, since each new try of a bad passer holds the member up. It takes the place of the oldest if a
+// third of the team would be shunned: the rest could not pass everything on, and would be shunned in turn.
+func (m *team) bearGrudge(v *visitor, passer wire.NodeID) {
+	v.grudges = slices.DeleteFunc(v.grudges, func(g grudge) bool { return m.tree.now > g.until+4*g.length })
+	at := slices.IndexFunc(v.grudges, func(g grudge) bool { return g.against == passer })
+	if at < 0 {
+		v.grudges = v.grudges[max(len(v.grudges)+1-max(len(m.members)/3, 1), 0):]
+		at, v.grudges = len(v.grudges), append(v.grudges, grudge{against: passer, length: m.tree.tourPause()})
+	} else {
+		v.grudges[at].length = min(4*v.grudges[at].length, mostToursShunned*m.tree.tourPause())
+	}
+	v.grudges[at].until = m.tree.now + v.grudges[at].length
+}
+
+// sentItself is how far the source has itself sent a visitor all that it lacks.
+func (v *visitor) sentItself() wire.LogID {
+	if at := slices.IndexFunc(v.hands, func(h hand) bool { return h.via != 0 }); at >= 0 {
+		return v.hands[at].after
+	}
+	return v.next
+}
