@@ -80,3 +80,8 @@ and lacked those that would link them to its checkpoint. There was no archive. T
 and `--trust-unchecked` would keep the frames in doubt. It should offer to give them up. That is open.
 
 1,500 fresh seeds of `sim --rescues` had the same numbers, and no rescue failed. Seed 7100250 broke promise 5: with a bare majority of three on disks that were 22 ms slow, the follower found the leader too slow, and there was one needless election.
+
+2027-01-10. 600 more were told under the default, from 9100001, and one failed. In 9100415 a reverted majority had forked the log, and both sides had elected a leader for the same term, at different places.
+The only survivor had lost its checkpoints. Its committed mark was then the checkpoint's, which lay in that term on both sides, and the frames beneath it were passed over as leftovers. So the archive's side was kept, and nothing was said.
+The frames beneath a lost checkpoint now give their marks too, as far as their own leaders knew them to be committed. That costs a scan of such a disk.
+`TestASurvivorWithoutItsCheckpointKnowsWhereItsTermsBegan` fails without it.

@@ -35,6 +35,7 @@ func TestStoriesUnderTheDefault(t *testing.T) {
 		2033501, // The objects beside the holes are of another term than the survivor's side of a fork.
 		2035288, // A sound segment is followed by one that an earlier rescue overruled.
 		5204044, // The same, where only the link in a survivor's next frame shows it to be sound.
+		9100415, // Only the frames beneath a lost checkpoint show a fork.
 	)
 }
 

@@ -206,10 +206,15 @@ func (s survivor) committedMark() (mark wire.LogID, earlier []wire.LogID, err er
 		}
 		mark = to
 	}
-	raise(s.CheckpointMark())
+	// If the checkpoint is lost, only the frames beneath it still say where its terms began.
+	checkpoint := s.CheckpointMark()
 	var chain []wire.LogID // Those that the latest frame is known to follow, from the last that is committed.
-	ownTerm := mark.Term
+	ownTerm := max(mark.Term, checkpoint.Term)
 	err = s.Remains(s.disk, mark.End, func(frame wire.Frame) {
+		isBeneath := frame.Start() < checkpoint.End
+		if !isBeneath {
+			raise(checkpoint)
+		}
 		if frame.Cluster() == s.Manifest.Cluster {
 			ownTerm = max(ownTerm, frame.Term())
 		} else if frame.Term() < ownTerm {
@@ -220,7 +225,7 @@ func (s survivor) committedMark() (mark wire.LogID, earlier []wire.LogID, err er
 		}
 		chain = append(chain, frame.LogID())
 		commit := frame.Commit()
-		if !s.doubts(frame.Start()) {
+		if !isBeneath && !s.doubts(frame.Start()) {
 			commit = frame.End()
 		}
 		for len(chain) > 1 && chain[1].End <= commit {
@@ -230,6 +235,7 @@ func (s survivor) committedMark() (mark wire.LogID, earlier []wire.LogID, err er
 			raise(chain[0])
 		}
 	})
+	raise(checkpoint)
 	return mark, earlier, err
 }
 

@@ -3,8 +3,10 @@ package rescue
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/storage/store"
@@ -163,5 +165,29 @@ func TestALaterTermDoesNotOverruleEntriesAfterAnUnconfirmedElection(t *testing.T
 	}
 	if err := s.plant(salvage.Seed(99, members), 0); !errors.Is(err, ErrStranded) {
 		t.Errorf("planting over them gave %v", err)
+	}
+}
+
+// Two sides of a fork can each have elected a leader for one term, so the checkpoint's own mark may lie on both.
+func TestASurvivorWithoutItsCheckpointKnowsWhereItsTermsBegan(t *testing.T) {
+	s := newSite(t, nil, 3)
+	deposed := int(s.Members[0].Status().Leader - 1)
+	sound := (deposed + 1) % len(s.disks)
+	s.Members = slices.Delete(s.Members, deposed, deposed+1)
+	must(t, s.Wait(3*time.Second))
+	s.append(50)
+	s.die()
+	first := s.framesOf(sound)[0]
+	s.disks[sound].FlipBit("checkpoint-0", 10, 0)
+	s.disks[sound].FlipBit("checkpoint-1", 10, 0)
+	survey, err := store.TakeSurvey(s.disks[sound])
+	must(t, err)
+	from, err := newSurvivor(survey, s.disks[sound])
+	must(t, err)
+	if from.hasState() || from.CheckpointMark().Term <= first.Term() {
+		t.Fatal("no earlier term lies beneath a lost checkpoint, so this tests nothing")
+	}
+	if !slices.ContainsFunc(from.earlier, func(mark wire.LogID) bool { return mark.Term == first.Term() }) {
+		t.Errorf("it would compare only %v with a seed, and nothing of term %d", from.earlier, first.Term())
 	}
 }
