@@ -125,8 +125,8 @@ func (c *Client) AwaitErasure(ctx context.Context, number uint64, progress func(
 		if awaited == "" {
 			return nil
 		}
-		if collection := status.Removal.Collection(); awaited == awaitsCopy && collection != "" {
-			awaited += ": the collection " + collection
+		if collection := status.Removal.Collection(); collection != "" && (awaited == awaitsCopy || awaited == awaitsBlanking) {
+			awaited += ": " + status.Removal.Work() + " " + collection
 			if status.Removal.CollectionWait == "" && time.Since(estimatedAt) < estimatePause {
 				awaited = told
 			} else if status.Removal.CollectionWait == "" {
@@ -155,7 +155,7 @@ func (s *Status) erasureNumbers() (latest wire.ErasureNumbers) {
 	return latest
 }
 
-const awaitsCopy = "the live entries to be copied"
+const awaitsCopy, awaitsBlanking = "the live entries to be copied", "the entries to be blanked where they lie"
 
 func (s *Status) awaitedBy(place uint64) string {
 	var furthest ErasureStatus
@@ -177,6 +177,8 @@ func (s *Status) awaitedBy(place uint64) string {
 	}
 	unasked, disks := s.unaskedRelays()
 	switch {
+	case furthest.Collected < place && s.Removal.Blanking:
+		return awaitsBlanking
 	case furthest.Collected < place:
 		return awaitsCopy
 	case len(unwiped) > 0:

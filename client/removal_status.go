@@ -16,6 +16,9 @@ type RemovalStatus struct {
 	// CollectionWait is what it waits for, unless it is copying.
 	CollectionWait string `json:"collection_waits_for,omitempty"`
 
+	// Blanking says that those four describe erasures which are being carried out where their bytes lie, and no collection.
+	Blanking bool `json:"blanking,omitempty"`
+
 	// So many erasures have not ended. The oldest is at least ErasureSeconds old, and waits for ErasureWait. Only [Client.Status] gives that.
 	Erasures       uint64 `json:"unfinished_erasures"`
 	ErasureSeconds uint64 `json:"oldest_erasure_seconds"`
@@ -31,12 +34,20 @@ func removalStatusOf(s *wire.Status) RemovalStatus {
 	own, collection := &s.Removal, &s.Removal.Collection
 	return RemovalStatus{
 		PassedBytes: collection.PassedBytes, LeftBytes: collection.LeftBytes, LeftSeconds: collection.LeftSeconds, CollectionWait: collection.Wait,
-		Erasures: s.Erasures.Hidden - s.Erasures.Erased, ErasureSeconds: own.ErasureSeconds,
+		Blanking: own.IsBlanking, Erasures: s.Erasures.Hidden - s.Erasures.Erased, ErasureSeconds: own.ErasureSeconds,
 		OverdueBytes: own.OverdueBytes, RetentionWait: own.RetentionWait,
 	}
 }
 
-// Collection describes the collection that is under way or held up. It is empty if there is none.
+// Work names what Collection describes.
+func (s RemovalStatus) Work() string {
+	if s.Blanking {
+		return "the blanking"
+	}
+	return "the collection"
+}
+
+// Collection describes the collection or the blanking that is under way or held up. It is empty if there is none.
 func (s RemovalStatus) Collection() string {
 	total := s.PassedBytes + s.LeftBytes
 	switch {

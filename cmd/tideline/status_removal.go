@@ -17,7 +17,7 @@ func printRemoval(output io.Writer, s client.RemovalStatus) {
 			s.Erasures, time.Duration(s.ErasureSeconds)*time.Second, s.ErasureWait))
 	}
 	if collection := s.Collection(); collection != "" {
-		lines = append(lines, "The collection of the log "+collection+".")
+		lines = append(lines, "T"+s.Work()[1:]+" of the log "+collection+".")
 	}
 	if s.RetentionWait != "" && s.OverdueBytes > 0 {
 		lines = append(lines, fmt.Sprintf("Retention is %s behind, and waits for %s.", megabytes(s.OverdueBytes), s.RetentionWait))

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"math"
 	"slices"
 	"strings"
@@ -32,11 +31,11 @@ type rot struct {
 }
 
 func (ar *archivist) isRotten(r *rot) bool {
-	return !bytes.Equal(ar.site.Archive.Stored(r.object, r.offset, len(r.frame)), r.frame)
+	return !ar.ledger.Cleaning.IsCopy(r.frame, ar.site.Archive.Stored(r.object, r.offset, len(r.frame)))
 }
 
-func (r *rot) isOn(n *node) bool {
-	return bytes.Equal(n.Disk.Durable(store.SegmentName(r.segment), r.offset, len(r.frame)), r.frame)
+func (ar *archivist) isOn(r *rot, n *node) bool {
+	return ar.ledger.Cleaning.IsCopy(r.frame, n.Disk.Durable(store.SegmentName(r.segment), r.offset, len(r.frame)))
 }
 
 func (ar *archivist) rotArchive(a action) (done bool) {
@@ -67,7 +66,7 @@ func (ar *archivist) rotObject(n *node, random *chance.Stream, length time.Durat
 		at += wire.WholeBlocks(wire.StampBytes + len(r.frame))
 	}
 	r.holders = ar.those(ar.ledger.Voters()&^ar.dismissed, func(voter *node) bool {
-		return voter.Status != nil && voter.droppedBefore <= r.segment && r.isOn(voter)
+		return voter.Status != nil && voter.droppedBefore <= r.segment && ar.isOn(r, voter)
 	})
 	at := r.offset + int64(random.Below(len(r.frame)))
 	archive.FlipBit(r.object, at, 0)
@@ -108,7 +107,7 @@ func (ar *archivist) checkDisposal(n *node) {
 			r.holders &^= place.SetOf(n.Place)
 		}
 		ar.each(r.holders&ar.ledger.Removed()&^ar.doubled, func(old *node) {
-			if n.Status.IsDisposable(old.ID()) && ar.isRotten(r) && r.isOn(old) && !ar.ledger.Forked() {
+			if n.Status.IsDisposable(old.ID()) && ar.isRotten(r) && ar.isOn(r, old) && !ar.ledger.Forked() {
 				failure.Raise(failure.Disposable, "replica %v says that the disk of %v may go, which has byte %d on of the damaged %s",
 					n.Place, old.Place, r.offset, r.object)
 			}
@@ -152,7 +151,7 @@ func (ar *archivist) mendByRunbook(segment wire.Segment, kept place.Set) {
 		}
 	})
 	for _, r := range ar.rots {
-		isOfUse := func(n *node) bool { return r.isOn(n) && !n.scarred }
+		isOfUse := func(n *node) bool { return ar.isOn(r, n) && !n.scarred }
 		if r.segment == segment && ar.those(r.holders&^ar.ledger.Impaired, isOfUse) == 0 {
 			ar.putBack(r)
 		}

@@ -303,7 +303,7 @@ func (w *world) those(set place.Set, test func(*node) bool) (passed place.Set) {
 
 func startTopicUsers(world *traffic.Traffic, p *plan.Plan) {
 	if p.Trims {
-		world.StartTrimmer()
+		world.StartTrimmer(p.ErasesFirst)
 	}
 	if p.Trims && p.Tunes {
 		world.StartTuner(kafka.Topics()...)

@@ -7,6 +7,7 @@
 //   - compaction.go finds the partitions that are due, and compact.go is the job that keeps each key's last record. crew.go runs several such passes.
 //   - collection.go takes the whole log's start through its stages: sample.go judges whether enough of it is dead, and collect.go is
 //     the job that copies the rest. Its segments are then deleted as under any rule, by package upkeep.
+//     blanking.go leaves erasures to package upkeep instead, where that can destroy their bytes in place.
 //   - carry.go keeps the archive's rule from the topics that outlive it, until they have been copied out of its way.
 //     gather.go brings their batches together beforehand.
 //   - room.go says how much may be copied, and what happens when the disks run short.

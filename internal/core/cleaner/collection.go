@@ -69,6 +69,10 @@ func (k *collection) advance(c *Cleaner) {
 	}
 	switch {
 	case c.now < k.resumeAt:
+	case k.stage == resting && c.shouldBlank():
+		k.beginBlanking(c)
+	case k.stage == opening && k.pass.head.Blanks && k.pass.head.Number > 0:
+		*k = collection{sampleAt: k.sampleAt, sampledTo: k.sampledTo}
 	case k.stage == resting && k.isDue(c):
 		k.stage, k.fates, k.slot, k.fatesAt = surveying, newFates(), 0, c.now
 		if k.seenRemoval = c.State.Cleaning.LastRemoval; !k.isStep {
@@ -95,7 +99,7 @@ func (k *collection) isDue(c *Cleaner) bool {
 	if k.sampleAt == 0 && hasNews {
 		k.sampleAt = c.now + c.config.Pause
 	}
-	isOrdinaryDue := c.now >= k.restUntil && (cleaning.Erasures.Count() > cleaning.Erasures.Collected ||
+	isOrdinaryDue := c.now >= k.restUntil && (cleaning.Erasures.AreDue() ||
 		cleaning.LastRemoval > 0 && hasNews && c.now >= max(k.sampleAt, c.starts.restUntil))
 	k.isStep = c.takesSteps() && !(c.steps.yields && isOrdinaryDue)
 	return k.isStep || isOrdinaryDue
@@ -189,10 +193,10 @@ func (k *collection) chooseCut(c *Cleaner, sampled *sampling) (cut wire.Segment,
 	c.steps.yields = false
 	log, segmentBytes := &c.State.Summary, int64(c.config.SegmentBytes)
 	cut, weight := sampled.bestCut(math.MaxInt64)
-	erasures = log.Cleaning.Erasures.Count()
+	erasures = log.Cleaning.Erasures.Collected
 	switch all := sampled.total(); {
-	case log.Cleaning.Erasures.Count() > log.Cleaning.Erasures.Collected:
-		cut, weight = log.LogID.End.Segment()+1, all
+	case log.Cleaning.Erasures.AreDue():
+		cut, weight, erasures = log.LogID.End.Segment()+1, all, log.Cleaning.Erasures.Count()
 	case len(log.Consents) > 0:
 		return 0, 0 // Under delete_old the log's size is bounded as it is.
 	case log.Cleaning.LastDeletion > log.Deleted.Start() && all.live <= smallLogSegments*segmentBytes:

@@ -114,7 +114,7 @@ func (c *compactor) noteKeys(source *memo) error {
 	pieces, err := c.next(source, c.rebase.CleanIndex, c.aged)
 	for i := 0; err == nil && i < len(pieces) && len(c.latest) < c.maxKeys; i++ {
 		if offset := pieces[i].FirstOffset; !pieces[i].IsGap() {
-			err = wire.Batch(pieces[i].data).Scan(func(record wire.RawRecord) {
+			err = wire.Batch(pieces[i].data).ScanStored(func(record wire.RawRecord) {
 				if record.Key != nil && c.causeAt(offset) == wire.Live {
 					c.latest[hashKey(record.Key)] = offset
 				}

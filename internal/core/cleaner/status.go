@@ -18,11 +18,11 @@ type sighting struct {
 
 func (c *Cleaner) noteErasures() {
 	erasures := &c.State.Cleaning.Erasures
-	if last := len(c.sightings) - 1; last < 0 && len(erasures.Pending) > 0 || last >= 0 && c.sightings[last].count < erasures.Count() {
+	if last := len(c.sightings) - 1; last < 0 && erasures.Count() > erasures.Ended() || last >= 0 && c.sightings[last].count < erasures.Count() {
 		c.sightings = append(c.sightings, sighting{erasures.Count(), c.now})
 	}
-	if len(c.sightings) > 0 && c.sightings[0].count <= erasures.Erased {
-		c.sightings = slices.DeleteFunc(c.sightings, func(s sighting) bool { return s.count <= erasures.Erased })
+	if len(c.sightings) > 0 && c.sightings[0].count <= erasures.Ended() {
+		c.sightings = slices.DeleteFunc(c.sightings, func(s sighting) bool { return s.count <= erasures.Ended() })
 	}
 }
 

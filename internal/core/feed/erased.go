@@ -7,7 +7,7 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// erasures is the state's unfinished ones, in the form that each message is checked against.
+// erasures is the state's pending ones, in the form that each message is checked against.
 type erasures struct {
 	count, finished uint64
 	byStream        map[string]wire.OffsetRanges
@@ -32,6 +32,9 @@ func followErasures(f *Feed) {
 	}
 }
 
+// isBlanked shows erasures that the state does not, if that is older than the copy which was read.
+func isBlanked(d wire.Delivery) bool { return d.Batch.IsBlanked() }
+
 // withhold takes the erased entries out of a message, and reports them in it.
 func (e *erasures) withhold(entries *wire.Entries) {
 	rangesIn := func(d wire.Delivery) wire.OffsetRanges {
@@ -40,8 +43,8 @@ func (e *erasures) withhold(entries *wire.Entries) {
 		}
 		return nil
 	}
-	isTouched := func(d wire.Delivery) bool { return len(rangesIn(d)) > 0 }
-	if len(e.byStream) == 0 || !slices.ContainsFunc(entries.Lent(), isTouched) {
+	isTouched := func(d wire.Delivery) bool { return isBlanked(d) || len(rangesIn(d)) > 0 }
+	if !slices.ContainsFunc(entries.Lent(), isTouched) {
 		return
 	}
 	var kept []wire.Delivery

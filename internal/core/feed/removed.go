@@ -19,7 +19,7 @@ import (
 // withholdRemoved takes the removed entries out of a message, and reports them in it. If the read may not pass over them, it ends the
 // message before the first instead, and returns the refusal that must follow.
 func (f *Feed) withholdRemoved(r *read, entries *wire.Entries) *wire.Result {
-	if f.state.Cleaning.LastRemoval == 0 && len(entries.Removed) == 0 {
+	if f.state.Cleaning.LastRemoval == 0 && len(entries.Removed) == 0 && !slices.ContainsFunc(entries.Lent(), isBlanked) {
 		return nil
 	}
 	f.erasures.withhold(entries)

@@ -240,7 +240,7 @@ func TestANoteOfADeletionDeletesNothingByItself(t *testing.T) {
 func TestAnErasureWritesAboutAsMuchAsItErases(t *testing.T) {
 	t.Parallel()
 	const entries = 40
-	bug, value := knownbug.Expect(t, "H91"), []byte("a value that is kept")
+	value := []byte("a value that is kept")
 	c, archive := newExpiringTrio(t, 0, 0)
 	for range entries {
 		c.mustWrite(func() wire.Write { return lockstep.Append("", 0, "s", value) })
@@ -255,7 +255,7 @@ func TestAnErasureWritesAboutAsMuchAsItErases(t *testing.T) {
 		}
 	}
 	if copies > entries/2 {
-		bug.Errorf("to erase one entry, it wrote %d again", copies)
+		t.Errorf("to erase one entry, it wrote %d again", copies)
 	}
 }
 

@@ -56,6 +56,9 @@ func (r *router) spareTopics(wanted wire.Segment, age int64) (before, ifRestored
 
 func removalStatus(p *parts) wire.RemovalStatus {
 	status := p.cleaner.Status()
+	if round, isBlanking := upkeep.BlankingStatus(p.upkeep); isBlanking {
+		status.Collection, status.IsBlanking = round, true
+	}
 	if wait := upkeep.RetentionWait(p.upkeep); wait != "" {
 		status.RetentionWait, status.OverdueBytes = wait, 0
 	}

@@ -1,11 +1,9 @@
 package state
 
-import "tideline/internal/core/wire"
-
-// maxPendingRanges bounds the unfinished erasures, which every checkpoint holds. Each also counts as rangesPerErasure.
-const maxPendingRanges, rangesPerErasure = 1 << 16, 8
-
-func erasureWeight(erase *wire.Erase) int { return rangesPerErasure + len(erase.Ranges) }
+import (
+	"tideline/internal/core/storage/packs"
+	"tideline/internal/core/wire"
+)
 
 // plannedErasures are those that a planner has decided, and the state has yet to apply.
 type plannedErasures struct {
@@ -28,12 +26,8 @@ func planErasure(p *Planner, request *wire.TopicRequest, hasRoom bool) Decision 
 		return Decision{Result: wire.Refusal(wire.BeyondEnd, "stream %q ends at offset %d", request.Name, end)}
 	}
 	erase, applied := &wire.Erase{Stream: request.Name, Ranges: request.Ranges, Start: p.start(request.Name)}, &p.state.Cleaning.Erasures
-	weight := p.erasures.weight + erasureWeight(erase)
-	for i := range applied.Pending {
-		weight += erasureWeight(&applied.Pending[i])
-	}
 	switch {
-	case weight > maxPendingRanges:
+	case p.erasures.weight+packs.WeightOf(erase)+applied.Weight() > packs.MostWeight:
 		return Decision{Result: wire.Refusal(wire.Busy, "too many erasures are unfinished: ask again when some have ended")}
 	case request.DryRun:
 		p.erasures.areComing = true
@@ -44,7 +38,7 @@ func planErasure(p *Planner, request *wire.TopicRequest, hasRoom bool) Decision 
 		return RefuseFull()
 	}
 	p.erasures.count = max(p.erasures.count, applied.Count()) + 1
-	p.erasures.weight += erasureWeight(erase)
+	p.erasures.weight += packs.WeightOf(erase)
 	return Decision{Command: erase, Result: wire.Result{Sequence: wire.Sequence(p.state.ErasureNumbers.Of(p.erasures.count))}}
 }
 
@@ -62,4 +56,17 @@ func FirstOutset(p *Planner) wire.Command {
 	}
 	p.hasOutset = true
 	return &wire.ChangeCursors{Outset: presentOutset(s)}
+}
+
+func (s *Summary) applyBlanking(command *wire.Blanking) {
+	if !s.Cleaning.Erasures.Advance(command) {
+		return
+	}
+	switch command.Stage {
+	case wire.BlankingAmended:
+		s.Hashes.Amend(command.Amendments, s.Deleted)
+		s.Cleaning.Erasures.Blanking.Archived = s.Archived
+	case wire.BlankingDone:
+		s.Hashes.Settle()
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"tideline/internal/core/state/topics"
 	"tideline/internal/core/state/txns"
 	"tideline/internal/core/storage/index"
+	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/wire"
 )
 
@@ -257,7 +258,7 @@ func (p *Planner) settleRare(command wire.Command) {
 	case *wire.TurnRows, *wire.LoadRows, *wire.ExpireStreams, *wire.ShelveRows:
 		p.Cold().settle(command)
 	case *wire.Erase:
-		p.erasures.weight -= erasureWeight(command)
+		p.erasures.weight -= packs.WeightOf(command)
 	case *wire.Trim:
 		if p.trims[command.Stream] == command {
 			delete(p.trims, command.Stream)

@@ -201,6 +201,10 @@ func (s *Summary) code(c *wire.Codec, version uint32) {
 	if version >= 7 {
 		s.Hashes.CodeRecent(c)
 	}
+	if c.Since(9) {
+		s.Cleaning.Erasures.Blanking.Fields(c)
+		wire.List(c, &s.Hashes.Amendments)
+	}
 }
 
 // fieldsOfVersion5 are zero in the state of an older release.

@@ -250,6 +250,8 @@ func (s *State) applyUpkeep(frame wire.Frame, command wire.Command) {
 	case *wire.Rescued:
 		breakWithLostHistory(s, frame.Cluster())
 		s.Rescues = append(slices.Clip(s.Rescues), wire.Rescue{Term: frame.Term(), Index: frame.FirstIndex(), Floor: frame.Floor()})
+	case *wire.Blanking:
+		s.applyBlanking(command)
 	case *wire.Rehash:
 		s.Rehash(command)
 	case *wire.Releases:

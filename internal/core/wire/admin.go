@@ -159,6 +159,9 @@ func (s *Status) Fields(c *Codec) {
 	if c.More() {
 		s.Releases.Fields(c)
 	}
+	if c.More() {
+		c.Bool(&s.Removal.IsBlanking)
+	}
 }
 
 func (r *HandoverRequest) Fields(c *Codec) {

@@ -175,7 +175,7 @@ func TestAMessageWithAFlippedBitOrCutShortIsRefused(t *testing.T) {
 			}
 		}
 		if status, isStatus := message.(*Status); isStatus {
-			data = data[:len(data)-len(Marshal(nil, &status.Releases))] // The release before does not send these.
+			data = data[:len(data)-len(Marshal(nil, &status.Releases))-1] // The release before does not send these.
 		}
 		if envelope, isEnvelope := message.(*Envelope); isEnvelope {
 			if status, isStatus := envelope.Body.(*PeerStatus); isStatus { // The release before does not send these two.

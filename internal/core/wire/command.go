@@ -140,6 +140,8 @@ func newRemovalCommand(tag uint8) Command {
 		return new(Erase)
 	case tagRelayRoll:
 		return new(RelayRoll)
+	case tagBlanking:
+		return new(Blanking)
 	case tagErased:
 		return new(Erased)
 	case tagReleases:

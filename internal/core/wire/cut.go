@@ -37,16 +37,19 @@ type Section struct {
 // Cut divides a batch of the log by what judge makes of each record. Kafka would keep one batch with gaps in its offsets. Here every
 // batch stays dense, so that an entry's index and offset follow from its place in it.
 //
-// A batch that loses nothing is given as it is. Any other's sections name no producer, and are compressed if it was.
+// A blanked record is erased, unless judge has another cause. A batch that loses nothing is given as it is. Any other's sections name no producer, and are compressed if it was.
 // Their times stay relative to the batch's, so no record grows, and a section is within every limit that the batch was.
 func (b Batch) Cut(judge func(Offset, *RawRecord) Cause, visit func(Section)) error {
-	records, err := b.Expand()
+	records, areBlanked, err := b.expandStored()
 	if err != nil {
 		return err
 	}
 	causes, isWhole := make([]Cause, 0, min(b.Count(), records.Size())), true
 	err = records.Scan(func(record RawRecord) {
 		cause := judge(b.Offset()+Offset(len(causes)), &record)
+		if cause == Live && areBlanked != nil && areBlanked[len(causes)] {
+			cause = CauseErased
+		}
 		causes, isWhole = append(causes, cause), isWhole && cause == Live
 	})
 	if err != nil {
@@ -83,13 +86,21 @@ func (b Batch) Halve(at Offset) (head, tail Batch, err error) {
 	skip := 0
 	builder, blanks := NewBatchBuilder(len(b)), NewBatchBuilder(BatchHeaderBytes)
 	builder.firstTime, builder.hasFirstTime = b.baseTime(), true
-	err = b.Scan(func(record RawRecord) {
+	records, areBlanked, err := b.expandStored()
+	if err != nil {
+		return nil, nil, err
+	}
+	var blanked OffsetRanges
+	err = records.Scan(func(record RawRecord) {
 		if b.Offset()+Offset(skip) < at {
 			blanks.copy(&RawRecord{Time: b.baseTime()}, nil)
 			skip++
-		} else {
-			builder.copy(&record, nil)
+			return
 		}
+		if offset := at + Offset(builder.Count()); areBlanked != nil && areBlanked[skip+builder.Count()] {
+			blanked = append(blanked, OffsetRange{offset, offset + 1})
+		}
+		builder.copy(&record, nil)
 	})
 	if err != nil {
 		return nil, nil, err
@@ -101,8 +112,10 @@ func (b Batch) Halve(at Offset) (head, tail Batch, err error) {
 	}
 	head = blanks.Finish()
 	head.Place(b.Offset(), b.Epoch())
-	tail.stampedLike(b).Place(at, b.Epoch())
-	return head, tail, nil
+	if tail.stampedLike(b).Place(at, b.Epoch()); len(blanked) > 0 {
+		err = tail.Blank(blanked.Union())
+	}
+	return head, tail, err
 }
 
 // finishLike compresses the batch if its original was, unless it is too short for that to pay.

@@ -274,6 +274,8 @@ func freshRetentionBody(tag uint8) Body {
 		return new(CleanReport)
 	case tagRelaysSeen:
 		return new(RelaysSeen)
+	case tagBlanked:
+		return new(Blanked)
 	case tagWiped:
 		return new(Wiped)
 	case tagClockQuery:

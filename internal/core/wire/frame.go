@@ -10,7 +10,7 @@ import (
 	"tideline/internal/core/base/prefetch"
 )
 
-// Frame is one entry of the Raft log: a run of commands, sealed by the leader and never changed again. The same
+// Frame is one entry of the Raft log: a run of commands, sealed by the leader and changed again only by blanking (blank.go). The same
 // bytes go to every peer and every disk. Its numbers are little-endian.
 //
 //	0     4        8         9       10         12        16        24     32
@@ -28,7 +28,7 @@ import (
 //
 // The digest and the CRC cover only the header, which vouches for the rest. The link is the previous frame's digest. So a digest
 // stands for the whole log up to its frame, and headers alone show that frames form one log. The sections and the payload's
-// length are reserved, and zero. So is the floor, in LeapUnits, except in the first frame of a rescued cluster.
+// length are zero, unless the frame is blanked. So is the floor, in LeapUnits, except in the first frame of a rescued cluster.
 //
 // In a segment a frame takes a slot of whole blocks, beginning at its start position: StampBytes for the local disk's own use,
 // the frame, and zeros. No write ever touches an earlier slot.
@@ -236,6 +236,8 @@ func (f Frame) verify() error {
 	switch {
 	case !f.IsLinked():
 		return f.verifyVersion1()
+	case len(f) >= FrameHeaderBytes && f.IsBlanked() && f.verifyBlanked() == nil:
+		return nil
 	case len(f) < FrameHeaderBytes || f.Checksum() != Checksum(f[frameLengthAt:FrameHeaderBytes]):
 		return errFrameChecksum
 	case f[frameVersionAt] != FrameVersion:

@@ -25,6 +25,8 @@ type Pack struct {
 	IsTallied bool
 	// Extends, unless it is 0, has the pass add to its stream's base. It is the Pass that began that.
 	Extends uint64
+	// Blanks, in a collection's first pack, makes that its only one. The erasures are then carried out where their bytes lie: see Blanking.
+	Blanks bool
 
 	DataAt, BlockAt int // Set by decoding: where those lie in the frame.
 }
@@ -96,7 +98,7 @@ func (p *Pack) Fields(c *Codec) {
 		p.BlockAt = c.at - len(p.Block)
 	}
 	isLast, extends := p.Rebase != nil, p.Extends != 0
-	if c.Flags(&isLast, &p.IsTallied, &extends); isLast && c.decoding {
+	if c.Flags(&isLast, &p.IsTallied, &extends, &p.Blanks); isLast && c.decoding {
 		p.Rebase = new(Rebase)
 	}
 	if extends {

@@ -3,6 +3,8 @@ package wire
 // RemovalStatus is how the freeing of the log is getting on. Only a leader knows.
 type RemovalStatus struct {
 	Collection CollectionStatus
+	// IsBlanking says that Collection describes a round of blanking instead. Status codes it.
+	IsBlanking bool
 	// ErasureSeconds is at least the age of the oldest erasure that has not ended.
 	ErasureSeconds uint64
 	// OverdueBytes is what the archive's rule would have deleted, but for the topics that outlive it.

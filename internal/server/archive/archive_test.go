@@ -129,6 +129,8 @@ func (h hung) ListRemains(prefix, _ string, _ int) ([]string, error) { return h.
 
 func (h hung) PutChecked(string, func() error, ...[]byte) error { return h.Put("") }
 
+func (h hung) ShredOlder(string) error { return h.Put("") }
+
 func (h hung) Shred(string) error { return h.Put("") }
 
 func (h hung) listFirst(prefix, _ string, _ int, _ func()) ([]string, error) { return h.List(prefix) }

@@ -77,22 +77,36 @@ func (b *bucket) ListRemains(prefix, after string, most int) (names []string, er
 
 // Shred looks again after it has deleted, since a store may acknowledge a deletion and only add a marker. Markers go last, or a Shred
 // that was cut short would have brought the object back.
-func (b *bucket) Shred(name string) error {
+func (b *bucket) Shred(name string) error { return b.shred(name, false) }
+
+func (b *bucket) ShredOlder(name string) error { return b.shred(name, true) }
+
+func (b *bucket) shred(name string, sparesLatest bool) error {
 	const mostRounds = 4
 	for range mostRounds {
 		var objects, markers []string
+		var hasLatest bool
 		err := b.visitVersions(name, "", func(found string, version *minio.ObjectInfo) bool {
-			if found == name && version.IsDeleteMarker {
+			if sparesLatest && version.IsLatest {
+				hasLatest = hasLatest || found == name
+			} else if found == name && version.IsDeleteMarker {
 				markers = append(markers, version.VersionID)
 			} else if found == name {
 				objects = append(objects, version.VersionID)
 			}
 			return true
 		})
-		if err == errNoVersions {
+		switch {
+		case err == errNoVersions && sparesLatest:
+			return nil
+		case err == errNoVersions:
 			return b.Remove(name)
-		} else if err != nil || len(objects)+len(markers) == 0 {
+		case err != nil || len(objects)+len(markers) == 0:
 			return err
+		case sparesLatest && !hasLatest && len(objects) == 1:
+			return nil
+		case sparesLatest && !hasLatest:
+			return b.explain(name, errors.New("the store does not say which version is the latest"))
 		}
 		for _, id := range slices.Concat(objects, markers) {
 			if err := b.removeVersion(name, id); err != nil {
@@ -125,8 +139,12 @@ func (directory) ListRemains(string, string, int) ([]string, error) { return nil
 
 func (d directory) Shred(name string) error { return d.Remove(name) }
 
+func (directory) ShredOlder(string) error { return nil }
+
 func (i impatient) ListRemains(prefix, after string, most int) ([]string, error) {
 	return i.archive.ListRemains(prefix, after, most)
 }
 
 func (i impatient) Shred(name string) error { return i.Remove(name) }
+
+func (i impatient) ShredOlder(name string) error { return i.archive.ShredOlder(name) }

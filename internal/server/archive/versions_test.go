@@ -101,3 +101,18 @@ func TestVersionsThatStayAreNeverTakenForGone(t *testing.T) {
 		}
 	}
 }
+
+func TestShredOlderLeavesOnlyTheLatestVersion(t *testing.T) {
+	for _, isVersioned := range []bool{false, true} {
+		archive, backend := openGuarded(t, isVersioned, nil)
+		for _, content := range []string{"first", "second", "last"} {
+			must(t, archive.Put(folder+"a", []byte(content)))
+		}
+		must(t, archive.ShredOlder(folder+"a"))
+		left, err := backend.ListBucketVersions("log", &gofakes3.Prefix{}, &gofakes3.ListBucketVersionsPage{})
+		must(t, err)
+		if content, err := archive.Get(folder+"a", 0, 9); string(content) != "last" || len(left.Versions) != 1 {
+			t.Errorf("%d versions are left, and the latest has %q: %v", len(left.Versions), content, err)
+		}
+	}
+}

@@ -273,6 +273,23 @@ func (d *Disk) Rename(old, name string) error {
 	})
 }
 
+// Replace implements store.Disk.
+func (d *Disk) Replace(old, name string) error {
+	d.renaming.Lock()
+	defer d.renaming.Unlock()
+	return d.change(func() error {
+		path := filepath.Join(d.path, name)
+		replaced, err := os.Open(path) // Its blocks are freed as the last handle closes, which no write should wait for.
+		if err != nil {
+			return Classify(err)
+		}
+		defer func() { go replaced.Close() }()
+		defer d.files.forget(name)
+		defer d.files.forget(old)
+		return Classify(syscall.Rename(filepath.Join(d.path, old), path))
+	})
+}
+
 func links(info fs.FileInfo) uint64 { return uint64(info.Sys().(*syscall.Stat_t).Nlink) }
 
 // List implements store.Disk. It leaves out directories, such as the lost+found of a disk's root.

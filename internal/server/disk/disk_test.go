@@ -287,3 +287,19 @@ func TestTheDirectoryStaysLockedUntilItsLastWriteHasEnded(t *testing.T) {
 		t.Errorf("removing a file of the next owner gave %v", err)
 	}
 }
+
+func TestReplaceReachesAFileThatIsOpenAndBringsNoneBack(t *testing.T) {
+	d := openDisk(t, t.TempDir(), true)
+	for _, name := range []string{"old", "new"} {
+		must(t, d.Allocate(name, block))
+		must(t, d.Write(name, 0, bytes.Repeat([]byte(name[:1]), block)))
+	}
+	if err := d.Replace("new", "dropped"); !errors.Is(err, store.ErrNotFound) {
+		t.Errorf("replacing nothing gave %v", err)
+	}
+	must(t, d.Replace("new", "old"))
+	names, _ := d.List()
+	if got, err := d.Read("old", 0, 1); string(got) != "n" || !slices.Equal(names, []string{"old"}) {
+		t.Errorf("the files are %q, with %q: %v", names, got, err)
+	}
+}

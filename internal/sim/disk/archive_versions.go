@@ -41,3 +41,15 @@ func (a *Archive) Shred(name string) error {
 	}
 	return err
 }
+
+// ShredOlder implements store.Archive. It also stands for the removal of the claims on an object that has been replaced.
+func (a *Archive) ShredOlder(name string) error {
+	operation := Operation{Verb: RemoveObject, Name: name}
+	if err := a.before(operation); err != nil {
+		return err
+	}
+	defer a.after(operation)
+	a.late.revoke(name)
+	delete(a.versions, name)
+	return nil
+}

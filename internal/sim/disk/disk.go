@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -293,6 +294,32 @@ func (d *Disk) Rename(old, name string) error {
 	d.files.set(name, f)
 	d.unsynced = append(d.unsynced, link{serial: d.next(), name: name, file: f, formerly: old, isRename: true})
 	return nil
+}
+
+// Replace implements store.Disk. The operation has the name that stays.
+func (d *Disk) Replace(old, name string) error {
+	operation := Operation{Verb: Replace, Name: name}
+	_, err := d.open(operation)
+	defer d.after(operation)
+	f := d.files.get(old)
+	if err != nil || f == nil {
+		return cmp.Or(err, store.ErrNotFound)
+	}
+	d.files.remove(old)
+	d.files.set(name, f)
+	d.unsynced = append(d.unsynced, link{serial: d.next(), name: name, file: f, formerly: old})
+	return nil
+}
+
+// Outcomes is what a power loss could leave in a part of a file, if that has no unsynced write, and last what a read gives now.
+func (d *Disk) Outcomes(name string, offset int64, length int) (outcomes [3][]byte) {
+	if f := d.durable.get(name); f != nil {
+		outcomes[0] = f.durable.read(offset, length)
+	}
+	if f := d.files.get(name); f != nil {
+		outcomes[1], outcomes[2] = f.durable.read(offset, length), f.visible.read(offset, length)
+	}
+	return outcomes
 }
 
 // SyncDirectory implements store.Disk. It saves nothing that changed while it waited in Before.

@@ -25,6 +25,7 @@ const (
 	List
 	Identity
 	Shrink
+	Replace
 	Put
 	Get
 	ListObjects
@@ -33,7 +34,7 @@ const (
 
 func (v Verb) String() string {
 	return [...]string{
-		"allocate", "write", "read", "sync", "remove", "reuse", "rename", "sync-directory", "list", "identity", "shrink",
+		"allocate", "write", "read", "sync", "remove", "reuse", "rename", "sync-directory", "list", "identity", "shrink", "replace",
 		"put", "get", "list-objects", "remove-object",
 	}[v]
 }

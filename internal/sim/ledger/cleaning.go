@@ -29,7 +29,8 @@ type Cleaning struct {
 	asked    map[string][]wire.OffsetRange
 	erasures [][][]byte // The values that each has taken.
 	// Erased is how many of them the log calls complete.
-	Erased int
+	Erased   int
+	mayBlank int // So many may be blanked.
 	// MostCut is the furthest that any frame, committed or not, has collected the log.
 	MostCut wire.Segment
 }

@@ -144,7 +144,9 @@ func (l *Ledger) apply(frame *sealed) {
 		case *wire.Erase:
 			l.Cleaning.erase(command, frame)
 		case *wire.Erased:
-			l.Cleaning.Erased = int(command.Count)
+			l.Cleaning.Erased = max(l.Cleaning.Erased, int(command.Count))
+		case *wire.Blanking:
+			l.Cleaning.noteBlanking(command)
 		case *wire.ExpireStreams:
 			l.expireStreams(command, frame)
 		case *wire.AdoptRows:
@@ -210,7 +212,7 @@ func (l *Ledger) checkArchive(before wire.Segment) {
 			break
 		}
 		name, found := archive.Find(l.Copies.nameOf(segment))
-		if !found || !frame.is(archive.Stored(name, frame.Address().Within(), frame.length)) {
+		if !found || !l.isCopy(frame, archive.Stored(name, frame.Address().Within(), frame.length)) {
 			l.fail(failure.ArchivedIntact, "the archive lacks the frame %v", frame.LogID())
 		} else if segment >= l.archived && archive.IsUnsynced(name) {
 			l.fail(failure.ArchivedIntact, "nothing has made the archive's %s durable", name)

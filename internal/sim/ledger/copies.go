@@ -58,7 +58,11 @@ func (cs *Copies) nameOf(segment wire.Segment) string {
 }
 
 func (cs *Copies) lookOn(d *disk.Disk, frame *sealed) (synced, kept bool) {
-	return d.Holds(cs.nameOf(frame.Start().Segment()), frame.Address().Within(), frame.length, frame.blob)
+	synced, kept = d.Holds(cs.nameOf(frame.Start().Segment()), frame.Address().Within(), frame.length, frame.blob)
+	if !kept && cs.Cleaning.mayBlank > 0 && frame.committed {
+		return cs.lookAmongBlanked(d, frame)
+	}
+	return synced, kept
 }
 
 // holds reports whether the frame, which has passed wire.ParseFrame, is synced on a disk byte for byte.
@@ -104,7 +108,7 @@ func (cs *Copies) describe(frame *sealed) string {
 
 // Operated is told of every disk operation, once it has had its effect.
 func (cs *Copies) Operated(where place.Place, operation disk.Operation) {
-	if operation.Verb != disk.Write && operation.Verb != disk.Remove && operation.Verb != disk.Reuse && operation.Verb != disk.Shrink {
+	if !slices.Contains([]disk.Verb{disk.Write, disk.Remove, disk.Reuse, disk.Shrink, disk.Replace}, operation.Verb) {
 		return
 	}
 	segment, isSegment := SegmentOf(operation.Name)

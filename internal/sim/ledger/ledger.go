@@ -135,7 +135,7 @@ func New(rules Rules, recorder *trace.Recorder) *Ledger {
 // Saw takes in a frame from the wire or a disk.
 func (l *Ledger) Saw(frame wire.Frame) {
 	if known := l.byMark[frame.LogID()]; known != nil {
-		if !known.is(frame) && !l.Forked() {
+		if !l.isCopy(known, frame) && !l.Forked() {
 			l.fail(failure.OneFrame, "two frames end at %v", frame.LogID())
 		}
 		return

@@ -161,6 +161,8 @@ func (m mountPoint) PutChecked(name string, check func() error, parts ...[]byte)
 	return m.target().PutChecked(name, check, parts...)
 }
 
+func (m mountPoint) ShredOlder(name string) error { return m.target().ShredOlder(name) }
+
 func (m mountPoint) Shred(name string) error { return m.target().Shred(name) }
 
 func (m mountPoint) ListRemains(prefix, after string, most int) ([]string, error) {

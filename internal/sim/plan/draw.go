@@ -184,6 +184,9 @@ func DrawWithKafka(seed uint64) *Plan {
 		cleaning := chance.New(seed, "cleaning", 0)
 		p.Replica.Timing.CleanPause = chance.Scale(cleaning, 200*time.Millisecond, 3*time.Second)
 		p.Replica.Limits.PackBytes, p.Replica.Limits.CleanerKeys = chance.Scale(cleaning, 512, 12<<10), chance.Scale(cleaning, 2, 64)
+		if blanking := chance.New(seed, "blanking", 0); p.Replica.Limits.SegmentBytes <= 128<<10 && blanking.OneIn(2) { // The log must have many.
+			p.ErasesFirst = chance.Scale(blanking, 10, 1000)
+		}
 	}
 	return p
 }

@@ -51,6 +51,8 @@ type Settings struct {
 	Trims bool
 	// Tunes, with that, adds one who changes the cluster's defaults and topics' rules for dates, and sends large records.
 	Tunes bool
+	// ErasesFirst has that user do nothing but erase for so many turns. Only then can erasures be blanked.
+	ErasesFirst int
 	// Workers adds clients that read from cursors and move them, as rivals and as a group.
 	Workers bool
 	// Admins gives the nodes a file of users, and adds clients that change the users.
@@ -197,6 +199,7 @@ func (s *Settings) list() []setting {
 		{"alike", &mix.Alike}, {"miser", &mix.Miser}, {"witnesses", &mix.Witnesses}, {"kafka-clients", &s.KafkaClients},
 		{"topic-user", &s.TopicUser}, {"workers", &s.Workers}, {"admins", &s.Admins}, {"transactions", &s.Transactions},
 		{"striped-reads", &mix.StripedReads}, {"trims", &s.Trims}, {"tunes", &s.Tunes}, {"shipments", &mix.Shipments},
+		{"erases-first", &s.ErasesFirst},
 
 		{"producers", &mix.Load.Producers}, {"entries-a-second", &mix.Load.EntriesPerSecond},
 		{"entries-per-append", &mix.Load.EntriesPerAppend}, {"entry-bytes", &mix.Load.EntryBytes},

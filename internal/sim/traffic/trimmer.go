@@ -28,14 +28,17 @@ type trimmer struct {
 	foundFull     bool // At its last append.
 	// compacts makes it keep the topic compacted for most of the time.
 	compacts bool
-	ends     [trimmedPartitions]wire.Offset // As far as acknowledgements show.
+	// spares makes it only erase, for its first so many turns, so that those erasures can be blanked.
+	spares int
+	ends   [trimmedPartitions]wire.Offset // As far as acknowledgements show.
 }
 
 // StartTrimmer sets its clients going.
-func (t *Traffic) StartTrimmer() {
+func (t *Traffic) StartTrimmer(erasesFirst int) {
 	u := &trimmer{writer: t.newClient("trimmed-writer", 0), admin: t.newClient("trimmer", 1)}
 	u.reader = t.newReader(t.newClient("trimmed-reader", 0))
 	u.keys, u.erases, u.compacts = chance.Scale(u.admin.random, 2, 100), u.admin.random.OneIn(2), u.admin.random.OneIn(2)
+	u.spares, u.erases = erasesFirst, u.erases || erasesFirst > 0
 	t.trimmer = u
 	u.writer.restart("")
 	u.admin.restart("")
@@ -124,6 +127,9 @@ func (u *trimmer) writePadded(mostPadding int, then func()) {
 
 func (u *trimmer) drawSettings() (changes []wire.SettingChange) {
 	random := u.admin.random
+	if u.spares > 0 {
+		return nil
+	}
 	for _, setting := range []wire.Setting{
 		{Name: "retention.ms", Value: chance.Pick(random, "-1", "0", "300", "2000", "5000", "3600000")},
 		{Name: "retention.bytes", Value: chance.Pick(random, "-1", "0", "500", "3000")},
@@ -146,8 +152,12 @@ func (u *trimmer) drawSettings() (changes []wire.SettingChange) {
 func (u *trimmer) administer(then func()) {
 	random := u.admin.random
 	request := &wire.TopicRequest{Action: chance.Pick(random, wire.ChangeSettings, wire.ReplaceSettings), Changes: u.drawSettings()}
-	if partition := random.Below(trimmedPartitions); u.erases && random.OneIn(4) {
+	u.spares--
+	if partition := random.Below(trimmedPartitions); u.erases && random.OneIn(4) || u.spares > 0 {
 		from := u.lately(random, partition)
+		if u.spares > 0 && random.OneIn(2) {
+			from = wire.Offset(random.Below(int(u.ends[partition]) + 1))
+		}
 		request = &wire.TopicRequest{Action: wire.EraseStream, Name: wire.PartitionStream(ledger.TrimmedTopic, partition)}
 		for ; from < u.ends[partition] && !random.OneIn(4); from += 5 {
 			request.Ranges = append(request.Ranges, wire.OffsetRange{From: from, Until: from + 1 + wire.Offset(random.Below(4))})

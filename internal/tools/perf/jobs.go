@@ -237,6 +237,8 @@ func (a *archive) Remove(name string) error {
 
 func (a *archive) ListRemains(string, string, int) ([]string, error) { return nil, nil }
 
+func (a *archive) ShredOlder(string) error { return nil }
+
 func (a *archive) Shred(name string) error { return a.Remove(name) }
 
 // Sync has nothing to do, since an object is durable once it is there.

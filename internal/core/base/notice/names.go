@@ -95,6 +95,9 @@ const (
 	StreamCompacted       Name = "cleaner.compacted"
 	LogCollected          Name = "cleaner.collected"
 	ErasureFinished       Name = "cleaner.erased"
+	ErasureBlanked        Name = "blanking.done"
+	DiskBlanked           Name = "blanking.disk"
+	BlankingFutile        Name = "blanking.futile"
 	ConvoyFormed          Name = "read.convoy"
 	ReadFromDisk          Name = "read.from-disk"
 	ArchivePurged         Name = "archive.purged"
@@ -123,7 +126,9 @@ func Alarms() []Name {
 }
 
 // OfCleaner lists the names that only a log with removals reaches, as the default plans' logs do not.
-func OfCleaner() []Name { return []Name{StreamCompacted, LogCollected, ErasureFinished} }
+func OfCleaner() []Name {
+	return []Name{StreamCompacted, LogCollected, ErasureFinished, ErasureBlanked, DiskBlanked, BlankingFutile}
+}
 
 // OfUsers lists those that only a cluster with users reaches.
 func OfUsers() []Name { return []Name{Audited} }

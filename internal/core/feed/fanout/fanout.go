@@ -96,6 +96,7 @@ func (s *Stage) Step(now time.Duration, orders *Orders) {
 	for _, order := range orders.List {
 		switch order := order.(type) {
 		case Committed:
+			s.returnAllBefore(order.Frame)
 			s.spread(order.Frame)
 		case Excerpt:
 			s.spreadExcerpt(order)
@@ -301,6 +302,15 @@ func (s *Stage) heed(command wire.Command) {
 		s.withhold(command.Stream)
 	case *wire.Erase:
 		s.withhold(command.Stream)
+	}
+}
+
+// returnAllBefore keeps a blanked frame from every read, since only the feed takes its batches apart. A node that is far behind may apply one.
+func (s *Stage) returnAllBefore(frame wire.Frame) {
+	if frame.IsBlanked() {
+		for _, loan := range slices.Sorted(maps.Keys(s.reads)) {
+			s.giveBack(s.reads[loan])
+		}
 	}
 }
 

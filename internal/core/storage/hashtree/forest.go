@@ -18,6 +18,8 @@ type Forest struct {
 	Earlier Tree
 	// Exceptions is never changed in place.
 	Exceptions []Exception
+	// Amendments is in the order of the segments, and is never changed in place. An exception that was made later overrides one.
+	Amendments []wire.Amendment
 	// Recent is the latest finished pages of level 1, oldest first, and is never changed in place. After a fork the archive may
 	// have only the other side's, and this side's cannot be computed again once any of its segments is lost.
 	// Replicas may differ in which they have, so it is only a cache.
@@ -88,7 +90,8 @@ func (f *Forest) TreeOf(segment wire.Segment) *Tree {
 func (f *Forest) ExceptionFor(segment wire.Segment) (Exception, bool) {
 	at := slices.IndexFunc(f.Exceptions, func(e Exception) bool { return e.Segment == segment })
 	if at < 0 {
-		return Exception{}, false
+		amended, found := f.AmendmentOf(segment)
+		return Exception{Segment: amended.Segment, InTree: amended.InTree, Actual: amended.Actual}, found
 	}
 	return f.Exceptions[at], true
 }

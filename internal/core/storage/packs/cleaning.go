@@ -156,7 +156,7 @@ func (c *Cleaning) IsStale(pack *wire.Pack, base Base, deleted wire.Segment) boo
 		return pack.Erasures < c.Erasures.Collected
 	}
 	// A collection moves the bases that it finds before its cut, and would miss one that came later.
-	return pack.Began < max(deleted.Start(), c.Collection.Began)
+	return pack.Began < max(deleted.Start(), c.Collection.Began) || pack.Erasures < c.Erasures.Blanking.Begun
 }
 
 // Has reports whether a pack of a pass that is under way has been applied.
@@ -198,6 +198,9 @@ func (c *Cleaning) Add(pack *wire.Pack, old Base, frame wire.Frame) {
 	}
 	if pack.Stream == "" && pack.Number == 0 && pack.IsTallied {
 		c.Erasures.noteCut(pack.Erasures, pack.Began.Segment())
+	}
+	if pack.Blanks && !c.Erasures.IsBlanking() && pack.Erasures > c.Erasures.settled() {
+		c.Erasures.Blanking.begin(pack.Erasures, pack.Began.Segment())
 	}
 	if pack.Stream == "" || pack.IsTallied {
 		c.countCopy(copied{frame.Start().Segment(), int64(frame.SlotBytes())}, pack.Number == 0)

@@ -18,6 +18,9 @@ type Erasures struct {
 	// their collection has had to begin again.
 	cutOff   uint64
 	firstCut wire.Segment
+
+	// Those that are blanked stay Pending until they are collected too, since old frames linger in memory and on disks that are away.
+	Blanking Blanking
 }
 
 // noteCut takes the first pack of a collection that is to carry out so many erasures.

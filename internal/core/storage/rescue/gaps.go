@@ -368,8 +368,10 @@ func (s *shelf) putBack(salvage *Salvage, survivors []survivor, wreck Wreck) err
 			salvage.withheld = append(salvage.withheld, segment)
 			continue
 		}
-		upload := store.Upload{Segment: segment, History: log.History, Mending: true, Cached: frames, ChunkBytes: chunkBytes}
-		if _, err := upload.RunUnidentified(store.Devices{Archive: s.archive}); err != nil {
+		upload := store.Upload{Segment: segment, History: log.History, Hashes: log.Hashes, Mending: true, Cached: frames, ChunkBytes: chunkBytes}
+		if _, err := upload.RunUnidentified(store.Devices{Archive: s.archive}); errors.Is(err, store.ErrBlanked) {
+			continue // findHoles reports it.
+		} else if err != nil {
 			return fmt.Errorf("the archive lacks %s, which a survivor has, and it could not be put back: %w", name, err)
 		}
 		salvage.PutBack++

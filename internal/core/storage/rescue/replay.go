@@ -34,6 +34,8 @@ type replay struct {
 
 	// unrecorded is the hashes of the segments that have been read, and that the log has not yet recorded as archived.
 	unrecorded map[wire.Segment]wire.Hash
+	// blanked is those that have blanked frames, with their hashes. The log amends its record of them only later.
+	blanked []wire.ArchivedSegment
 }
 
 func (s *shelf) newReplay(cluster wire.ClusterID, start *state.State, source string) *replay {
@@ -50,6 +52,9 @@ func (s *shelf) attempt(cluster wire.ClusterID) (*Salvage, error) {
 
 func (r *replay) run() error {
 	if err := r.applySegments(); err != nil {
+		return err
+	}
+	if err := r.checkBlanked(); err != nil {
 		return err
 	}
 	r.salvage.roots = roots{shelf: r.shelf, segments: r.unrecorded}
@@ -123,7 +128,7 @@ func (r *replay) bearsOut(start *state.State) error {
 		if segment == last && !slices.ContainsFunc(frames, func(f wire.Frame) bool { return f.LogID() == start.LogID }) {
 			return store.ErrDamaged
 		}
-		r.unrecorded[segment] = store.HashOfSegment(frames)
+		r.noteRead(segment, frames)
 	}
 	return nil
 }
@@ -142,7 +147,7 @@ func (r *replay) applySegments() error {
 		} else if err != nil {
 			return err
 		}
-		r.unrecorded[segment] = store.HashOfSegment(frames)
+		r.noteRead(segment, frames)
 		for _, frame := range frames {
 			if frame.Start() != log.LogID.End {
 				continue
@@ -236,13 +241,33 @@ func applyUntrusted(log *state.State, frame wire.Frame) (err error) {
 	return nil
 }
 
+func (r *replay) noteRead(segment wire.Segment, frames []wire.Frame) {
+	if r.unrecorded[segment] = store.HashOfSegment(frames); slices.ContainsFunc(frames, wire.Frame.IsBlanked) {
+		r.blanked = append(r.blanked, wire.ArchivedSegment{Segment: segment, Hash: r.unrecorded[segment]})
+	}
+}
+
+// checkBlanked holds the blanked segments to their amendments, unless the log has yet to record them at all.
+func (r *replay) checkBlanked() error {
+	for _, read := range r.blanked {
+		amended, _ := r.salvage.State.Hashes.AmendmentOf(read.Segment)
+		if _, isUnrecorded := r.unrecorded[read.Segment]; !isUnrecorded && read.Hash != amended.Actual && read.Hash != amended.Former {
+			return r.rejectSegment(read.Segment, "has blanked records, and the replay does not reach the hash that the log has for it since")
+		}
+	}
+	return nil
+}
+
 // check compares what has been read with the hashes in a record.
 func (r *replay) check(record *wire.ArchivedSegment) error {
 	if err := r.checkStart(wire.ArchivedState{End: record.StateEnd, Hash: record.StateHash}); err != nil {
 		return err
 	}
 	found, wasRead := r.unrecorded[record.Segment]
-	if wasRead && found != record.Hash {
+	isBlanked := slices.ContainsFunc(r.blanked, func(b wire.ArchivedSegment) bool { return b.Segment == record.Segment })
+	if wasRead && found == record.Hash {
+		r.blanked = slices.DeleteFunc(r.blanked, func(b wire.ArchivedSegment) bool { return b.Segment == record.Segment })
+	} else if wasRead && !isBlanked {
 		return r.rejectSegment(record.Segment, "does not match the hash in the log, so it was edited")
 	}
 	delete(r.unrecorded, record.Segment)

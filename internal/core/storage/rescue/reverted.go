@@ -163,8 +163,9 @@ func (s *shelf) segmentToArchive(salvage *Salvage, survivors []survivor, segment
 	hash := store.HashOfSegment(frames)
 	if log.Hashes.Covers(segment) {
 		reader := store.ArchiveReader{History: log.History, Hashes: log.Hashes}
+		amended, _ := log.Hashes.AmendmentOf(segment)
 		switch recorded, err := reader.SegmentHash(s.archive, segment); {
-		case err == nil && recorded == hash:
+		case err == nil && (recorded == hash || amended.Former == hash):
 			return frames, true, nil
 		case !errors.Is(err, store.ErrDamaged):
 			return nil, false, err

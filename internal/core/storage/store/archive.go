@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tideline/internal/core/storage/hashtree"
+	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/wire"
 )
 
@@ -86,6 +87,8 @@ type Upload struct {
 	Mending bool
 	// GivenUp is the parts of the log that are left out. The object has zeros there.
 	GivenUp wire.Spans
+	// Blanks is the records that are destroyed on the way, if the frames still have them.
+	Blanks packs.Blanks
 	// Cached may give the frames that end the segment, to spare reading them from the disk.
 	Cached []wire.Frame
 	// State, if not nil, is an encoded state to upload as well. Its log ends at StateEnd.
@@ -158,7 +161,7 @@ func (u Upload) put(devices Devices) (wire.ArchivedSegment, []object, error) {
 	if err != nil {
 		return record, nil, err
 	}
-	first = append(first, object{HashesName(u.History, hashtree.Above(u.Segment, 0)), Parts{list}})
+	first = append(first, object{listName(u.History, &u.Hashes, hashtree.Above(u.Segment, 0), record.Hash), Parts{list}})
 	if !u.Mending && hashtree.FinishesPage(u.Segment) {
 		first = append(first, objectsOf(u.History, u.Hashes.Add(u.Segment, record.Hash))...)
 	}
@@ -245,7 +248,7 @@ func (u Upload) readFrames(disk Disk) ([]wire.Frame, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrOwnCopy, err)
 	}
-	return append(frames, u.Cached...), nil
+	return u.Blanks.ApplyAll(append(frames, u.Cached...))
 }
 
 // scan reads every frame of a range that has not been given up.

@@ -15,7 +15,12 @@ type object struct {
 	content Parts
 }
 
-// together runs tasks that share nothing, at once if the driver can, and returns the first one's error of those that fail.
+// Each runs tasks that share nothing, at once if the driver can.
+func (d Devices) Each(count int, task func(int)) {
+	_ = d.together(count, func(i int) error { task(i); return nil })
+}
+
+// together is Each, and returns the first one's error of those that fail.
 func (d Devices) together(count int, task func(int) error) error {
 	errs := make([]error, count)
 	if d.Together == nil || count <= 1 {
@@ -67,11 +72,14 @@ func (o object) write(devices Devices) error {
 		return devices.Archive.Put(o.name, o.content...)
 	}
 	return devices.Archive.PutChecked(o.name, func() error {
-		if devices.fencedAs == nil {
+		return devices.together(2, func(task int) error {
+			if segment, _ := NumberOf(o.name); task == 0 && devices.fencedAs != nil {
+				return CheckNotPurged(devices.Archive, devices.fencedAs, segment)
+			} else if task == 1 {
+				return devices.checkNotBlanked(o)
+			}
 			return nil
-		}
-		segment, _ := NumberOf(o.name)
-		return CheckNotPurged(devices.Archive, devices.fencedAs, segment)
+		})
 	}, o.content...)
 }
 

@@ -97,21 +97,31 @@ func (r *ArchiveReader) medium(archive Archive, verify func(list hashtree.BlockL
 		if !r.Hashes.Covers(segment) {
 			return UnverifiedArchive(archive, r.History)(at, length)
 		}
-		list, err := r.blockList(archive, segment)
+		byHash := func(hash wire.Hash) ([]byte, error) {
+			list, err := r.blockListWith(archive, segment, hash)
+			if err != nil {
+				return nil, err
+			}
+			from, to := list.Enclose(at.Within(), length)
+			if to <= at.Within() {
+				return nil, nil
+			}
+			data, err := readObject(archive, ArchiveName(r.History, segment), from, int(to-from))
+			if err != nil {
+				return nil, err
+			}
+			verified := data[:verify(list, from, data)]
+			wanted := verified[min(len(verified), int(at.Within()-from)):]
+			return wanted[:min(len(wanted), length)], nil
+		}
+		hash, err := r.SegmentHash(archive, segment)
 		if err != nil {
 			return nil, err
 		}
-		from, to := list.Enclose(at.Within(), length)
-		if to <= at.Within() {
-			return nil, nil
+		if amended, _ := r.Hashes.AmendmentOf(segment); amended.Actual == hash && !amended.Former.IsZero() {
+			return amendedMedium(byHash, amended, length)
 		}
-		data, err := readObject(archive, ArchiveName(r.History, segment), from, int(to-from))
-		if err != nil {
-			return nil, err
-		}
-		verified := data[:verify(list, from, data)]
-		wanted := verified[min(len(verified), int(at.Within()-from)):]
-		return wanted[:min(len(wanted), length)], nil
+		return byHash(hash)
 	}
 }
 
@@ -158,6 +168,10 @@ func (r *ArchiveReader) blockList(archive Archive, segment wire.Segment) (hashtr
 	if err != nil {
 		return nil, err
 	}
+	return r.blockListWith(archive, segment, hash)
+}
+
+func (r *ArchiveReader) blockListWith(archive Archive, segment wire.Segment, hash wire.Hash) (hashtree.BlockList, error) {
 	list, err := r.load(archive, hashtree.Above(segment, 0), hash)
 	if err == nil && !hashtree.BlockList(list).IsWellFormed() {
 		return nil, fmt.Errorf("%w: the block list of segment %d is malformed", ErrDamaged, segment)
@@ -172,7 +186,7 @@ func (r *ArchiveReader) load(archive Archive, node hashtree.Node, hash wire.Hash
 			return data, nil
 		}
 	}
-	object := HashObject{Name: HashesName(r.History, node), Hash: hash}
+	object := HashObject{Name: listName(r.History, &r.Hashes, node, hash), Hash: hash}
 	data, err := readHashObject(archive, object.Name)
 	if err == nil && wire.HashOf(data) != hash {
 		object.Rebuilt = true

@@ -80,6 +80,10 @@ func (r *ArchiveReader) MendFrom(devices Devices, holdings Holdings, segment wir
 	} else if err != nil {
 		return false, err
 	}
+	amended, _ := r.Hashes.AmendmentOf(segment)
+	if allowed, err := readBlankedFence(devices.Archive, ArchiveName(r.History, segment)); err != nil || !allowed.IsZero() && allowed != amended.Actual {
+		return false, err // This disk has records that were erased since.
+	}
 	damage, err := r.FindDamage(devices.Archive, segment.Start(), givenUp, chunkBytes)
 	isGivenUp := givenUp.Overlaps(segment.Start(), (segment + 1).Start()) // The object may then have more than the disk.
 	if wasDamaged = damage != (wire.Span{}); err != nil || !wasDamaged && (r.Hashes.Covers(segment) || isGivenUp) {
@@ -128,7 +132,7 @@ func (r *ArchiveReader) replace(devices Devices, segment wire.Segment, content P
 		} else if hash != wire.HashOf(list) {
 			return fmt.Errorf("%w: what they have does not match the hash in the log", ErrNoCopy)
 		}
-		objects = append(objects, object{HashesName(r.History, hashtree.Above(segment, 0)), Parts{list}})
+		objects = append(objects, object{listName(r.History, &r.Hashes, hashtree.Above(segment, 0), wire.HashOf(list)), Parts{list}})
 	}
 	return cmp.Or(putAll(devices.fenced(r.History), chunkBytes, objects), retractIfPurged(devices.Archive, r.History, segment, objects))
 }

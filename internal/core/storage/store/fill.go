@@ -25,7 +25,7 @@ func Fill(disk Disk, key Key, frames []wire.Frame, segmentBytes int) error {
 			slot, _ = OnDisk(disk)(frame.Start(), frame.SlotBytes())
 		}
 		// One that bears another key's seal would be taken for a forgery, were it ever listed as missing again.
-		return bytes.HasPrefix(slot[min(len(slot), wire.StampBytes):], frame) && key.sealed(slot, frame)
+		return isSameFrame(slot[min(len(slot), wire.StampBytes):], frame) && key.sealed(slot, frame)
 	}
 	for from := 0; from < len(frames); from++ {
 		to := from
@@ -40,6 +40,15 @@ func Fill(disk Disk, key Key, frames []wire.Frame, segmentBytes int) error {
 		from = to
 	}
 	return disk.Sync(name)
+}
+
+// isSameFrame does not mind which of the two is blanked further. BlankSegment sees to that.
+func isSameFrame(data []byte, frame wire.Frame) bool {
+	if bytes.HasPrefix(data, frame) {
+		return true
+	}
+	found, err := wire.ParseFrame(data)
+	return err == nil && (found.IsBlanked() || frame.IsBlanked()) && found.Digest() == frame.Digest()
 }
 
 // Confirm checks how much of the start of a range the disk already holds, and makes that much durable. If a frame that

@@ -47,7 +47,11 @@ func (u Upload) putBlockList(devices Devices, hasOwnCopy bool) (wire.Hash, error
 }
 
 func (u Upload) putSegment(devices Devices, content Parts) error {
-	return object{ArchiveName(u.History, u.Segment), content}.put(Devices{Archive: devices.Archive}.fenced(u.History), u.ChunkBytes)
+	devices = Devices{Archive: devices.Archive}.fenced(u.History)
+	if amended, _ := u.Hashes.AmendmentOf(u.Segment); amended.Former.IsZero() {
+		devices.blankedAs = amended.Actual
+	}
+	return object{ArchiveName(u.History, u.Segment), content}.put(devices, u.ChunkBytes)
 }
 
 func (u Upload) readEarlier(devices Devices, hasOwnCopy bool) ([]wire.Frame, error) {

@@ -68,6 +68,13 @@ func (a confinedArchive) Shred(name string) error {
 	return a.Archive.Shred(name)
 }
 
+func (a confinedArchive) ShredOlder(name string) error {
+	if !mayWrite(a, name) {
+		return errConfined(name)
+	}
+	return a.Archive.ShredOlder(name)
+}
+
 func errConfined(name string) error {
 	return fmt.Errorf("%s is absent or different, and only the live cluster may write it, since this is a rehearsal", name)
 }

@@ -43,6 +43,9 @@ type Disk interface {
 	Reuse(old, name string) error
 	// Rename gives a new name, which must be free, to a file that is never written. Unlike Reuse it waits for no write.
 	Rename(old, name string) error
+	// Replace gives a file the name of another, which is deleted, in one step. Nothing may be writing to the first. It returns ErrNotFound
+	// unless both exist.
+	Replace(old, name string) error
 	// SyncDirectory makes creations, removals and new names durable.
 	SyncDirectory() error
 	// Free is about how many more bytes could be allocated, or 0 if that is not known.
@@ -82,6 +85,8 @@ type Archive interface {
 	ListRemains(prefix, after string, most int) ([]string, error)
 	// Shred deletes all that the store keeps under a name.
 	Shred(name string) error
+	// ShredOlder is Shred, but for the object that the name has now.
+	ShredOlder(name string) error
 }
 
 // Devices is what a job may touch.
@@ -100,6 +105,8 @@ type Devices struct {
 	ArchivedAnchor func() (Anchor, error)
 
 	fencedAs wire.History // See fenced.
+	// blankedAs is the hash of the segment that an upload is made from, if that is blanked and the upload leaves a part out.
+	blankedAs wire.Hash
 }
 
 func (d Devices) raiseAnchor(frame wire.LogID, voted wire.Term) (wait func() error) {

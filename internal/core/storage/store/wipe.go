@@ -25,6 +25,9 @@ func Wipe(disk Disk, before wire.Segment, current Checkpoint) error {
 		err = disk.Remove(SegmentName(present[i]))
 	}
 	if err == nil {
+		err = disk.Remove(rewrittenName)
+	}
+	if err == nil {
 		err = blank(disk, current.name(), int64(wire.WholeBlocks(int(current.Length))))
 	}
 	if err == nil {

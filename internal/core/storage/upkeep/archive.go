@@ -51,6 +51,7 @@ func (u *Upkeep) Commands(spare Sparing) (commands []wire.Command) {
 		return nil
 	}
 	commands = slices.Concat(u.adoptArchive(), u.recordConsents(), u.recordTerms(), u.recordRehashes(), u.erasing.record(u), u.enrolment.record(u))
+	commands = append(commands, u.blankingLeader.record(u)...)
 	for ; len(a.orders) > 0 && a.orders[0].verified; a.orders = a.orders[1:] {
 		a.recordedArchived = a.orders[0].segment + 1
 		commands = append(commands, &a.orders[0].record)
@@ -115,7 +116,7 @@ func (u *Upkeep) receiveOrder(from wire.NodeID, segment wire.Segment) {
 func (u *Upkeep) uploadOf(segment wire.Segment) store.Upload {
 	return store.Upload{
 		Segment: segment, History: u.State.History, ID: u.State.ArchiveID, Hashes: u.State.Hashes, ChunkBytes: 4 * u.config.ChunkBytes,
-		Mending: segment < u.State.Archived, GivenUp: u.State.GivenUp, Ahead: segment - min(segment, u.nextToArchive()),
+		Blanks: u.blanks(), Mending: segment < u.State.Archived, GivenUp: u.State.GivenUp, Ahead: segment - min(segment, u.nextToArchive()),
 	}
 }
 

@@ -65,7 +65,8 @@ func (u *Upkeep) checkpointPause() time.Duration {
 
 // needsWholeCheckpoint is true for an erasure too, since a file that has been added to still has the states before.
 func (u *Upkeep) needsWholeCheckpoint() bool {
-	return u.now-u.checkpoints.wholeAt >= renewalPauses*u.checkpointPause() || u.erasing.isDue() && !u.Store.Manifest().Checkpoint.IsWhole()
+	return u.now-u.checkpoints.wholeAt >= renewalPauses*u.checkpointPause() || u.erasing.isDue() && !u.Store.Manifest().Checkpoint.IsWhole() ||
+		u.blanking.wantsCheckpoint(u)
 }
 
 func (u *Upkeep) checkpointDue() bool {

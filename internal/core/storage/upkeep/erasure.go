@@ -17,6 +17,7 @@ type erasing struct {
 	wiped           uint64
 	retryAt, tellAt time.Duration
 	hasBegun        bool
+	quietAt         time.Duration // It tells the leader nothing before this.
 	// A write that the disk misdirected can have left erased bytes in the log that stays. So a wipe ends by reading that back.
 	readBack     diskCheck
 	endedAtStart uint64 // These need no reading back at every start.
@@ -37,16 +38,20 @@ type collected struct {
 // ErasureStatus describes a replica's erasures.
 func ErasureStatus(u *Upkeep) wire.ErasureStatus {
 	log := &u.State.Cleaning.Erasures
-	return wire.ErasureStatus{Hidden: log.Count(), Collected: log.Collected, Wiped: u.erasing.wiped, Erased: log.Erased}
+	return wire.ErasureStatus{Hidden: log.Count(), Collected: max(log.Collected, log.Blanking.Done), Wiped: wipedErasures(u), Erased: log.Ended()}
+}
+
+func wipedErasures(u *Upkeep) uint64 {
+	return max(u.erasing.wiped, min(u.blanking.done, u.State.Cleaning.Erasures.Blanking.Done))
 }
 
 func (e *erasing) advance(u *Upkeep) {
 	log := &u.State.Cleaning.Erasures
 	if !e.hasBegun { // The last run may have left an upload on its way, which nobody would take back.
-		e.hasBegun, e.tellAt = true, u.now+u.config.LateUpload
+		e.hasBegun, e.quietAt = true, u.now+u.config.LateUpload
 		e.endedAtStart = log.Erased
 	}
-	if log.Count() > max(e.wiped, e.endedAtStart) {
+	if log.Count() > max(e.wiped, e.endedAtStart, u.blanking.done) {
 		u.Store.Taint(u.Store.Manifest().First) // What is dropped meanwhile is not read back.
 	}
 	if log.Collected == 0 {
@@ -56,11 +61,13 @@ func (e *erasing) advance(u *Upkeep) {
 		e.wanted = collected{log.Collected, u.State.Deleted}
 	}
 	if e.readBack.rest != nil {
-		e.advanceReadBack(u)
-	} else if e.isDue() && u.now >= e.retryAt && e.mayWipe(u) {
+		if e.wanted.count <= e.endedAtStart || e.readBack.readsBack(u) {
+			e.wiped, e.readBack.rest = e.wanted.count, nil
+		}
+	} else if e.isDue() && u.now >= e.retryAt && mayWipe(u, e.wanted.before) {
 		e.wipe(u)
 	}
-	if leader := u.Node.Leader(); e.wiped > log.Erased && u.now >= e.tellAt && leader != 0 && !u.config.Node.IsRelay() {
+	if leader := u.Node.Leader(); e.wiped > log.Erased && u.now >= max(e.tellAt, e.quietAt) && leader != 0 && !u.config.Node.IsRelay() {
 		e.tellAt = u.now + u.config.Retry
 		u.tell(leader, &wire.Wiped{Count: e.wiped})
 	}
@@ -69,9 +76,8 @@ func (e *erasing) advance(u *Upkeep) {
 func (e *erasing) isDue() bool { return e.wanted.count > e.wiped && e.readBack.rest == nil }
 
 // mayWipe reports whether the segments are dropped for good, and no job is left that could write one.
-func (e *erasing) mayWipe(u *Upkeep) bool {
-	before := e.wanted.before
-	return u.Store.Saved().First >= before && u.spareFileFree() && u.Store.Manifest().Checkpoint.IsWhole() &&
+func mayWipe(u *Upkeep, before wire.Segment) bool {
+	return !u.blanking.busy && u.Store.Saved().First >= before && u.spareFileFree() && u.Store.Manifest().Checkpoint.IsWhole() &&
 		!slices.ContainsFunc(u.archiving.uploading, func(segment wire.Segment) bool { return segment < before }) &&
 		!slices.ContainsFunc(u.repairer.fillers, func(w *filler) bool { return w.busy && w.rest.From.Segment() < before })
 }
@@ -93,16 +99,15 @@ func (e *erasing) wipe(u *Upkeep) {
 	})
 }
 
-// advanceReadBack waits for any damage to be repaired, which writes over it.
-func (e *erasing) advanceReadBack(u *Upkeep) {
-	rest := e.readBack.rest
+// readsBack goes on reading, and reports whether the range is sound. It waits for any damage to be repaired, which writes over it.
+func (c *diskCheck) readsBack(u *Upkeep) bool {
+	rest := c.rest
 	rest.From = max(rest.From, u.Store.Manifest().First.Start())
 	isSound := rest.From >= rest.To && !u.missing().Overlaps(store.Range{To: rest.To})
-	if isSound || e.wanted.count <= e.endedAtStart {
-		e.wiped, e.readBack.rest = e.wanted.count, nil
-	} else if !e.readBack.busy && u.now >= e.readBack.retryAt {
-		e.readBack.readOn(u)
+	if !isSound && !c.busy && u.now >= c.retryAt {
+		c.readOn(u)
 	}
+	return isSound
 }
 
 func (e *erasing) receive(u *Upkeep, from wire.NodeID, count uint64) {
@@ -127,13 +132,17 @@ func (e *erasing) record(u *Upkeep) []wire.Command {
 			return nil
 		}
 		e.purging = collected{wiped, u.State.Deleted}
-		u.expiry.purgedBefore, u.expiry.purge = 0, purge{u.State.Deleted, restorePoint{at: u.State.LogID.End}, log.Cut}
+		u.purgeAgain()
 	}
-	hasArchive := u.State.ArchiveID != 0 || u.config.HasArchive && u.needsArchiveID() // A successor has yet to adopt it.
-	if hasArchive && u.expiry.purgedBefore < e.purging.before {
+	if u.expectsArchive() && u.expiry.purgedBefore < e.purging.before {
 		return nil
 	}
 	e.recorded = e.purging.count
 	u.Board.Info(notice.ErasureFinished, "the bytes of the erasures up to number %d have left every replica and the archive", e.recorded)
 	return []wire.Command{&wire.Erased{Count: e.recorded}}
+}
+
+// purgeAgain has all that is deleted purged once more, with its old versions. No purge may be running.
+func (u *Upkeep) purgeAgain() {
+	u.expiry.purgedBefore, u.expiry.purge = 0, purge{u.State.Deleted, restorePoint{at: u.State.LogID.End}, u.State.Cleaning.Erasures.Cut}
 }

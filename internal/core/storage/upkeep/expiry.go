@@ -165,7 +165,7 @@ func (u *Upkeep) purgeArchive() {
 		return
 	}
 	if u.State.Deleted <= e.purgedBefore {
-		isRepeatDue := u.State.Cleaning.Erasures.Erased > 0 && u.now >= e.repeatAt
+		isRepeatDue := u.State.Cleaning.Erasures.Ended() > 0 && u.now >= e.repeatAt
 		if (isRepeatDue || u.sparedBefore(e.purgedBefore) < e.spared) && u.now >= e.retryAt {
 			u.startPurge(e.purgedBefore, min(2*e.repeatPause, longestPurgePause))
 		}
@@ -186,7 +186,7 @@ func (u *Upkeep) purgeArchive() {
 func (u *Upkeep) sparedBefore(before wire.Segment) wire.Segment {
 	history, erasures := u.State.History, &u.State.Cleaning.Erasures
 	own := slices.IndexFunc(history, func(term wire.TermStart) bool { return term.Cluster == u.config.Cluster })
-	if own <= 0 || len(erasures.Pending) > 0 || u.Ages.SegmentAgo(u.config.ForebearWait.Milliseconds()) > history[own].Start.Segment() {
+	if own <= 0 || erasures.Count() > erasures.Ended() || u.Ages.SegmentAgo(u.config.ForebearWait.Milliseconds()) > history[own].Start.Segment() {
 		return 0
 	}
 	return before - min(before, erasures.Cut)

@@ -221,10 +221,10 @@ func (f *repairer) startWriting(w *filler, origin notice.Name, get func(store.De
 	assert.That(w.rest.To <= f.Store.Saved().Floor.End, "frames are filled in only beneath the floor")
 	from, key, fileBytes := w.rest.From, f.Store.Manifest().Key, f.config.FileBytes
 	_, isSized := f.State.SizeOf(from.Segment())
-	segmentBytes := f.config.SegmentBytes
+	segmentBytes, blanks := f.config.SegmentBytes, f.blanks()
 	f.startFilling(w, origin, func(devices store.Devices) (filled, error) {
-		frames := get(devices)
-		if len(frames) == 0 {
+		frames, err := blanks.ApplyAll(get(devices)) // The source may not have blanked them yet.
+		if len(frames) == 0 || err != nil {
 			return filled{reached: from}, nil
 		}
 		last, err := frames[len(frames)-1], store.Fill(devices.Disk, key, frames, fileBytes)

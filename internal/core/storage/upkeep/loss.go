@@ -109,5 +109,5 @@ func (u *Upkeep) reportRelayDisk() {
 		gaps = append(gaps, wire.Span(gap))
 	}
 	held := wire.NewHeld(wire.Span{From: u.Store.Manifest().First.Start(), To: u.State.LogID.End}, gaps)
-	u.Node.Tree().SetDisk(wire.RelayDisks{Any: true, Wiped: u.erasing.wiped, Held: held, Relays: wire.RelaySetOf(u.config.Node)})
+	u.Node.Tree().SetDisk(wire.RelayDisks{Any: true, Wiped: wipedErasures(u), Held: held, Relays: wire.RelaySetOf(u.config.Node)})
 }

@@ -13,7 +13,7 @@ import (
 // SealIsDue reports whether the leader should end the open segment now. It does not while earlier changes wait too, since an
 // archive that is behind or down gains nothing by more segments.
 func (u *Upkeep) SealIsDue() bool {
-	if u.expiry.purge.point.awaitsSeal(u) || u.DeletionAwaitsSeal() {
+	if u.expiry.purge.point.awaitsSeal(u) || u.DeletionAwaitsSeal() || u.blankingLeader.awaitsSeal(u) {
 		return true
 	}
 	waiting := u.changes.from(u.nextToArchive())

@@ -13,6 +13,8 @@ type shared struct {
 	config Config
 	Parts
 	now time.Duration
+
+	knownBlanks knownBlanks
 }
 
 // settled is how far the log is both committed and on this disk. The live log's writes are done with that part.

@@ -13,7 +13,8 @@
 //     sealing.go ends a quiet log's segments by age, and reach.go says how far a restore would get. Package scrub reads the archive back from then on.
 //   - deletion.go gives up old segments that have no archive, as far as every voter's settings allow.
 //     measure.go finds out for it the sizes that an earlier release did not record. expiry.go does the like for the archive.
-//     erasure.go sees that erased bytes have left every disk and the archive.
+//     erasure.go sees that erased bytes have left every disk and the archive, after a collection. blanking.go, blanking_leader.go
+//     and blanking_search.go destroy them where they lie instead.
 //
 // None of it decides what is committed. It moves only committed frames, each checked against the log's history, so
 // any of it can be interrupted or repeated at any point.
@@ -116,12 +117,15 @@ type Upkeep struct {
 	dropper     dropper
 	aging       aging
 	toldInTerm  wire.Term // Of adoption and deletion.
+
+	blanking       blanking
+	blankingLeader blankingLeader
 }
 
 // New makes the upkeep of a replica, which has found files for these segments.
 func New(config Config, parts Parts, found []wire.Segment) *Upkeep {
 	u := assemble(config, parts)
-	u.dropper.unexamined = found
+	u.dropper.unexamined, u.blanking.hadGap = found, u.HasGap()
 	u.checkpoints.removals = len(parts.State.Membership.Removed) // The state is still the checkpoint's.
 	u.dropper.checkedFrom = parts.Store.Manifest().First
 	if config.HasArchive {
@@ -185,6 +189,8 @@ func (u *Upkeep) Receive(envelope *wire.Envelope) {
 		u.enrolment.receive(envelope.From, body.Relays)
 	case *wire.Wiped:
 		u.erasing.receive(u, envelope.From, body.Count)
+	case *wire.Blanked:
+		u.blankingLeader.receive(u, envelope.From, body.Count)
 	case *wire.ArchiveSeen:
 		u.receiveSeen(envelope.From, body.ID)
 	case *wire.ArchiveChecked:
@@ -230,6 +236,8 @@ func (u *Upkeep) Advance() {
 	u.offerTerms()
 	u.purgeArchive()
 	u.erasing.advance(u)
+	u.blanking.advance(u)
+	u.blankingLeader.advance(u)
 	u.reportRelayDisk()
 	u.enrolment.advance(u)
 	u.measure()
