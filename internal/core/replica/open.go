@@ -120,7 +120,10 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		SealAfter: config.SealAfter,
 	}, upkeep.Parts{
 		Node: r.node, Store: r.store, State: r.state, Jobs: &r.jobs, Board: &r.board, Random: random, Rows: openRows(r),
-		Gauge: r.gauge, Leapt: func() { r.feed.Leapt() },
+		Gauge: r.gauge, Leapt: func() {
+			r.feed.Leapt()
+			r.halt = cmp.Or(r.halt, r.formats.follow()) // What the state now allows may be sent before any frame is applied.
+		},
 	}, recovered.Segments)
 	openFeed(r)
 	r.openRetention(random)
