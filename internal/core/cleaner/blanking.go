@@ -12,7 +12,7 @@ const leastBlankedSegments = 8
 // A collection forgets them all, so one is chosen before the state's lists are full.
 func (c *Cleaner) shouldBlank() bool {
 	log, erasures := &c.State.Summary, &c.State.Cleaning.Erasures
-	if !erasures.AreDue() || erasures.MustBeCollected() || c.State.Format() < 9 || c.now < c.collection.restUntil {
+	if !erasures.MayBlank(erasures.Count()) || c.State.Format() < 9 || c.now < c.collection.restUntil {
 		return false
 	}
 	segmentBytes := int64(c.config.SegmentBytes)

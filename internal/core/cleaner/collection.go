@@ -71,8 +71,10 @@ func (k *collection) advance(c *Cleaner) {
 	case c.now < k.resumeAt:
 	case k.stage == resting && c.shouldBlank():
 		k.beginBlanking(c)
-	case k.stage == opening && k.pass.head.Blanks && k.pass.head.Number > 0:
-		*k = collection{sampleAt: k.sampleAt, sampledTo: k.sampledTo}
+	case k.stage == opening && k.pass.head.Blanks:
+		if !c.State.Cleaning.Erasures.MayBlank(k.pass.head.Erasures) { // Its round has begun, or another's.
+			*k = collection{sampleAt: k.sampleAt, sampledTo: k.sampledTo}
+		}
 	case k.stage == resting && k.isDue(c):
 		k.stage, k.fates, k.slot, k.fatesAt = surveying, newFates(), 0, c.now
 		if k.seenRemoval = c.State.Cleaning.LastRemoval; !k.isStep {

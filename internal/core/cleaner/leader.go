@@ -163,7 +163,7 @@ func (c *Cleaner) admits(pack *wire.Pack, planner *state.Planner) bool {
 	switch {
 	case cleaning.IsStale(pack, c.State.Base(pack.Stream), c.State.Deleted) || cleaning.Has(pack):
 		return false
-	case pack.Blanks && (!cleaning.Erasures.AreDue() || pack.Erasures <= cleaning.Erasures.Blanking.Begun):
+	case pack.Blanks && !cleaning.Erasures.MayBlank(pack.Erasures):
 		return false
 	case c.roomForPacks() == 0 && !c.mayUseLastRoom(pack):
 		return false

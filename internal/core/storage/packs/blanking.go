@@ -41,9 +41,10 @@ func (e *Erasures) IsBlanking() bool {
 	return e.Blanking.Begun > e.Collected && e.Blanking.Stage < wire.BlankingDone
 }
 
-// MustBeCollected reports whether a round has proved futile, and no collection has made up for it yet.
-func (e *Erasures) MustBeCollected() bool {
-	return e.Blanking.Begun > e.Collected && e.Blanking.Stage == wire.BlankingFutile
+// MayBlank reports whether a round for so many may begin. None does between a futile one and the collection that makes up for it,
+// since the archive's objects may then have either of two hashes.
+func (e *Erasures) MayBlank(count uint64) bool {
+	return count > e.settled() && e.Blanking.Begun <= e.settled()
 }
 
 func (e *Erasures) settled() uint64 { return max(e.Collected, e.Blanking.Done) }

@@ -199,7 +199,7 @@ func (c *Cleaning) Add(pack *wire.Pack, old Base, frame wire.Frame) {
 	if pack.Stream == "" && pack.Number == 0 && pack.IsTallied {
 		c.Erasures.noteCut(pack.Erasures, pack.Began.Segment())
 	}
-	if pack.Blanks && !c.Erasures.IsBlanking() && pack.Erasures > c.Erasures.settled() {
+	if pack.Blanks && c.Erasures.MayBlank(pack.Erasures) {
 		c.Erasures.Blanking.begin(pack.Erasures, pack.Began.Segment())
 	}
 	if pack.Stream == "" || pack.IsTallied {
