@@ -29,7 +29,7 @@ type Erasure struct {
 // ErasureStatus counts the erasures that have reached each stage, as one node knows. They do so in the order of their numbers.
 type ErasureStatus struct {
 	Hidden    uint64 // No reader gets their entries.
-	Collected uint64 // The log has given up the segments that have their bytes.
+	Collected uint64 // The log has given up the segments that have their bytes, or they have been blanked.
 	Wiped     uint64 // Those have left this node's disk.
 	Erased    uint64 // They have left every replica and the archive.
 }

@@ -19,7 +19,7 @@ func newEraseCommand() *cobra.Command {
 		Long: "Hide entries of a stream or a topic at once, and wait until their bytes have left every replica, every relay\n" +
 			"and the archive. It waits for a stopped relay too, until that returns or `member remove` retires it.\n" +
 			"Entries that are appended once it has begun stay. Without --until it aborts each open Kafka transaction that has a record to erase.\n" +
-			"That takes one copy of all that is live in the log. Once it has a number, the erasure goes on if this command is interrupted.",
+			"That takes a read of the log, and at worst a copy of all that is live. Once it has a number, the erasure goes on if this command is interrupted.",
 		Example: "  tideline erase customers --key customer-17\n  tideline erase orders --partition 3 --from 100 --until 120",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, names []string) error {

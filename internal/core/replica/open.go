@@ -120,15 +120,18 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		SealAfter: config.SealAfter,
 	}, upkeep.Parts{
 		Node: r.node, Store: r.store, State: r.state, Jobs: &r.jobs, Board: &r.board, Random: random, Rows: openRows(r),
-		Gauge: r.gauge, Leapt: func() {
-			r.feed.Leapt()
-			r.halt = cmp.Or(r.halt, r.formats.follow()) // What the state now allows may be sent before any frame is applied.
-		},
+		Gauge: r.gauge, Leapt: func() { leapt(r) },
 	}, recovered.Segments)
 	openFeed(r)
 	r.openRetention(random)
 	r.openDataPath()
 	return replay(r)
+}
+
+// leapt follows a snapshot's installation. What its state allows may be sent before any frame is applied, so its format counts at once.
+func leapt(r *Replica) {
+	r.feed.Leapt()
+	r.halt = cmp.Or(r.halt, r.formats.follow())
 }
 
 // replay applies the frames after the checkpoint that are known to be committed.

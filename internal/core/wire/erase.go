@@ -44,7 +44,7 @@ type RemovalStamp struct {
 // ErasureStatus counts the erasures that have reached each stage, as far as one node knows.
 type ErasureStatus struct {
 	Hidden    uint64
-	Collected uint64 // The log has given up the segments that have their bytes.
+	Collected uint64 // The log has given up the segments that have their bytes, or they have been blanked.
 	Wiped     uint64 // Those have left this node's disk.
 	Erased    uint64 // See Erased.
 }

@@ -1,6 +1,6 @@
 # Compaction, space and erasure: copy what lives, and delete the rest
 
-**Current.** This is the mechanism. Its pace and its reading have since become [a pipeline](the-cleaner-is-a-pipeline.md), and [a cheaper erasure](an-erasure-that-costs-what-it-erases.md) is designed.
+**Current.** This is the mechanism. Its pace and its reading have since become [a pipeline](the-cleaner-is-a-pipeline.md), and [a cheaper erasure](an-erasure-that-costs-what-it-erases.md) is tried first.
 
 2027-01-08
 
