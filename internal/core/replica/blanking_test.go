@@ -127,3 +127,15 @@ func TestATopicThatHasBeenInATransactionIsCollected(t *testing.T) {
 		t.Error("the aborted batches stay, since the erasure was blanked")
 	}
 }
+
+func TestBlankingTakesACopyThatLiesBehindASegmentsLastFrame(t *testing.T) {
+	t.Parallel()
+	c, archive := withValueToBlank(t)
+	name, stale := store.SegmentName(10), make([]byte, wire.BlockBytes)
+	copy(stale, toBlank)
+	check(t, c.disks[0].Write(name, 2*tinySegment, stale))
+	check(t, c.disks[0].Sync(name))
+	if !c.eraseAndSearch(archive, c.disks[:]...) {
+		t.Error("the log was collected")
+	}
+}
