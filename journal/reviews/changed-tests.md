@@ -1953,3 +1953,11 @@ With security, each change of users or topics now adds an entry, which no read o
 | `TestEdgesTakeInTheLogOnceBetweenThemAndServeAllOfTheReaders` | Edges now take the writes, so it leaves those bytes out. Its bounds are the same. |
 | the forest of package `relay` | Its nodes have the newest format. |
 | drawn plans with three or four relays and no zones | Two in three pin the relays to one source, so that they form a team. `remove` of a relay now retires it, where it was refused. |
+
+## Blanking
+
+2027-01-10. Nobody else has checked these yet. See [the decision](../decisions/removal/an-erasure-that-costs-what-it-erases.md#the-judge).
+
+- The ledger's checks that a disk, a message or the archive has a frame byte for byte also take a copy in which only erased records are blanked, once the log has ordered that. A file that is being replaced counts only if both files have the frame.
+- `TestAMessageWithAFlippedBitOrCutShortIsRefused` leaves out the last flag of a `Status`, which the release before does not send.
+- `TestAnErasureWritesAboutAsMuchAsItErases` is no longer marked as a known bug.

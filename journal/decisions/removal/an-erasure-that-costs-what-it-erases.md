@@ -1,55 +1,75 @@
 # An erasure that costs what it erases
 
-**Current.** Not built. An erasure still copies all that is live. This is the design to build next: blank the bytes where they lie, after bounding where that can be. Two small trials are in [the patch](an-erasure-that-costs-what-it-erases.patch).
+**Current.** From format 9 an erasure blanks its records where they lie, and writes only the segments that have them. It still reads the whole log. Where blanking cannot keep the promise, [a collection](copy-and-delete.md) does, as before.
 
 2027-01-10.
 
 **The target.** Erasing 100 scattered entries from 200 GB rewrites under 10 GB on each replica, and ends within 5 minutes beside 60,000 appends a second.
 
-**The roofline of copying.** 200 GB in 5 minutes is 670 MB/s into every replica, beside the load, and twenty times the bytes allowed. No [pipeline](the-cleaner-is-a-pipeline.md) gets there.
-Each node also reads back all of the log that it keeps after a wipe. With no `retain_mb` that alone is 670 MB/s.
+**The roofline.** To copy 200 GB in 5 minutes is 670 MB/s into every replica, and twenty times the bytes allowed. No [pipeline](the-cleaner-is-a-pipeline.md) gets there.
+Blanking writes 100 segments, or 6.7 GB. It reads the log twice in a row, once at the leader and once on every disk, so each read must make about 1.5 GB/s. A local NVMe device does that, and a network volume does not.
 
-## Where an entry's bytes can be
+MEASURED
 
-[copy-and-delete](copy-and-delete.md) declined anything cheaper because these places are unknown. Each can be bounded:
+## Three ways to destroy the bytes
 
-| place | how to know it |
-| --- | --- |
-| Where it was saved | The stream's index. |
-| The whole log's base, and its stream's | Their trees, by index. |
-| Older bases, and abandoned passes | `Cleaning.copies` would have to keep each pass's span until that is deleted, and not only 32 sums. A pack's directory then says whether it has the index. |
-| A transaction's staged batches | The publishing frame would name where they lay. |
-| A refused retry within a later frame | Unknown today. The state would count, for each segment, the bytes that no index leads to. Those are dead from the start, so they can be blanked once, in the background, and an erasure waits only for those not yet done. |
-| The tail of a reused file | Zeros beyond the last frame when a segment is sealed. That is under a frame's worth, but for segments that are sealed early. |
-| A write that the disk misdirected | Only a read of everything finds it. It would have to leave the erasure's promise, and be left to the scrubber's day. |
+| | written for 100 entries | verdict |
+| --- | --- | --- |
+| **Blank them, and keep every position** | 100 segments on each disk and in the archive | Chosen. No pointer, index or digest changes. |
+| Collect only those segments | 6.7 GB, into the log | Not built. `Deleted` is one number in the store, the filler, the scrubber, restores, `packs.View` and the feed. It would become a set, with a base for each hole. |
+| Destroy a key | One key | AES-GCM opens 1 KB in 0.26 to 0.31 µs with its key at hand, and in 1.4 to 1.8 µs otherwise ([the trial](an-erasure-that-costs-what-it-erases.patch)), so the cipher is no obstacle. But users erase by record key or offset, so each batch needs its own: 2.4 MB/s of keys to replicate, archive and destroy in place. That is blanking again, on a smaller log. |
 
-A log from before such a release has none of those records, so its first erasure would still be a whole collection.
+## Finding the bytes
 
-## Three ways to destroy them
+An index leads to where an entry is served from. Its bytes can also be in older or abandoned packs, in a transaction's staged batches, in frames that were never committed, behind the last frame of a reused file,
+and wherever a disk has misdirected a write. The first design had the state keep a record for each of those. That was five new kinds of bookkeeping, each a leak if it was wrong, and none could cover the last,
+which would have had to leave the promise. Logs from earlier releases have no such records either.
 
-| | written for 100 entries | what must change | trial |
-| --- | --- | --- | --- |
-| **Blank in place** | 100 to 200 blocks on each disk, and 100 objects of 64 MiB in the archive | The frame's check, the archive's hashes, and every way that puts a frame back | Below |
-| Collect only those segments | 6.4 GB, into the log | `Deleted` is one number in the store, the filler, the scrubber, restores, `packs.View` and the feed. It would become a set, with a base for each hole. | None |
-| Destroy a key | One key | Every byte that is stored or sent | Below |
+A collection already ended with a read of every disk, for the misdirected writes. So blanking reads, and keeps no record: one rule, which also holds for old logs. The price is that its time grows with the log.
+What only the archive has is read too, by the leader, at 64 MiB in flight. For a log of years that is the limit to lift next, by the index, for streams that no pack or transaction has ever held.
 
-**Blanking, first trial.** A CRC is linear, so four chosen bytes make zeros have the same CRC as the value that they replace. We hoped that every check would then pass unchanged. The batch's own CRC and the index's digest do.
-But the frame is refused: its header has an XXH3 of its commands, which is not linear, and the chain of digests rests on that header.
+An erasure also destroys what its stream had lost before. Those entries have no ranges in the command, so the search gives up if it meets a trim, a stream's pack or a transaction of the erased topics.
 
-So a blanked frame must keep its header, and say within the blanked bytes what its commands hash to now. `ParseFrame` would look for that note only after a mismatch. A batch with survivors is first copied to its stream's base,
-which costs that partition and not the log. Then:
+## A round
 
-- A node that is behind has the whole frame, which still passes. So an erasure must go on waiting for every member, and `mend` from a removed disk must apply the erasures since.
-  That needs their positions for as long as the segment lives, which belong in the log and not in the state.
-- Each rewritten object has a new hash. `hashtree` has exceptions for that, in the state, which would grow by 100 with each such erasure. The pages above them must be written anew instead.
-- `verify` and the simulator's ledger compare whole frames, and must learn to pass over a blank.
+| stage | what it waits for | why |
+| --- | --- | --- |
+| Begun | The leader's search | It begins with a collection's first pack, which already ends all earlier passes, and fixes a cut beyond every reused file. Nothing has changed if the search gives up. |
+| Amended | A restore point, and then a fence for each object | A restore that lacked the new hashes would take the objects for edited. A replica that has not heard would take them for damaged, and mend them. |
+| Rewrites | Every member's disk, and then the archive | Readers take either hash meanwhile. What a node fills in or uploads is blanked on its way. |
+| Done | | The erasures stay in the state's list until a collection, since caches and absent nodes have the old frames. |
 
-**A key, second trial.** AES-GCM opens 1 KB in 0.26 to 0.31 µs with its key at hand, and in 1.4 to 1.8 µs if the key is set up for that entry, on a busy machine. That is under a third of a core at 150,000 a second, so the cipher is not the obstacle.
-The keys are. Users erase by record key or by offset, which is known only afterwards, so each batch needs its own: 2.4 MB/s of keys, which must themselves be replicated, archived, restored and destroyed in place. That is blanking again, on a smaller log.
-A key for each stream suits only `--all`. And batches would no longer reach readers as they were stored.
+## Smaller decisions
 
-## What the pipeline and carrying taught
+| question | chosen | not chosen |
+| --- | --- | --- |
+| Keeping the batch's CRC | Four bytes of its header that only repeat its count. | Four bytes of the value, as in the first trial. A short record has none to spare, and the result would depend on the order of erasures. |
+| The frame's XXH3, which is not linear | 47 bits of the new one, in the header's reserved bytes. | A note among the blanked bytes, for the same reasons. |
+| Changing a file | A copy, and a rename. | Writing 100 blocks in place, which is 16,000 times less. All replicas do it at once, so one power cut could tear every copy of a neighbour. It would need a journal that recovery and each rescue replay. |
+| A reader whose state is older than the bytes | The batch says that it is blanked, and `Cut` reports those records as erased. Anything else refuses to parse it. | Zeros that pass every check. A relay that was behind would have served them as values. |
+| The archive's hashes | The tree keeps the first, and the state lists amendments. | No hash during the round, which is three lines. The new hash could then have blessed an edit. |
+| The fence | An object beside each segment, with the one hash that may go there. | A count in the purge's fence. A removed disk could then have mended nothing at all. |
+| A part of a compressed batch | A collection. | Compressing again. The result may not fit, and differs between releases of the library, so replicas would not agree on the hash. |
 
-- Copying is the smaller part of an erasure beside carried topics. Moving their bases comes first, and each is moved whole, though at most one has the entry. A base whose stream has lost nothing need not move once the log is not deleted beneath it.
-- A base can now be [extended](carrying-a-topic.md#gathering). One could as well replace a single pack, which is what survivors of a blanked batch need.
-- Under retention an erasure is already bounded by one turnover, with no copy needed. A setting that only waits for that was left out: it helps only where a turnover is short, and there the copy is short too.
+## Wrong guesses
+
+- The first trial hoped that a value of zeros with the same CRC would pass every check unchanged. The frame was refused, for its XXH3.
+- The search first asked for the start of every partition. Two of the first 21 seeds asserted, since that row may be on disk.
+- One seed in 320 sent a body of format 9 in an envelope of format 8. A node took its format from the state only after applying a frame, and not on installing a snapshot. That was true for any gated body.
+- A worker whose first pack had lost to another's waited for ever, and a late one could have begun a round over a futile one's hashes. Both were found by reading.
+
+## The judge
+
+The search of disks and objects for erased values is unchanged. Where the ledger compared a copy with its frame byte for byte, it now also takes one that differs only in records which the log has erased,
+and only once the round has reached its rewrites (`sim/ledger/blanking.go`). It checks each record that is left against its own list.
+
+About one in eight plans with Kafka's clients begins with a user who only erases. Of the first 321, 168 finished a round, 557 in all, and 38 rounds were futile. Three scenarios aim at it, and they catch seven planted bugs, in at most five seeds each.
+An eighth, which left a file's tail, survived 120 seeds: short segments are shrunk anyway, and a full one has under a frame behind it. `TestBlankingTakesACopyThatLiesBehindASegmentsLastFrame` covers that.
+
+## Limits
+
+- Trimmed, compacted and transactional topics, and parts of compressed batches, still take a collection. So the collection stays, and nothing could be deleted. Kafka's producers often compress.
+- A new leader begins the search again. A node that restarts begins its disk again.
+- Each round seals about a dozen short segments, which stay.
+- A disk that was removed before a round cannot mend the objects that the round replaced.
+- Frames' digests and the first block lists stay, and so does a blanked record's length. With them a guess of a whole record can be confirmed, as it could by the batch's CRC.
