@@ -1961,3 +1961,4 @@ With security, each change of users or topics now adds an entry, which no read o
 - The ledger's checks that a disk, a message or the archive has a frame byte for byte also take a copy in which only erased records are blanked, once the log has ordered that. A file that is being replaced counts only if both files have the frame.
 - `TestAMessageWithAFlippedBitOrCutShortIsRefused` leaves out the last flag of a `Status`, which the release before does not send.
 - `TestAnErasureWritesAboutAsMuchAsItErases` is no longer marked as a known bug.
+- The tests of `replica` and `rescue` run with `BlankedSegments` 0, but for those of blanking and H91's. Many bring a collection about by an erasure, and seven failed when they got none. Others would have passed without reaching what they test.

@@ -5,18 +5,15 @@ import (
 	"tideline/internal/core/storage/packs"
 )
 
-// A log of under leastBlankedSegments is as quickly collected, which also frees the room.
-const leastBlankedSegments = 8
-
 // shouldBlank reports whether the erasures that are due may be carried out in place. The leader's search can still find that they cannot.
 // A collection forgets them all, so one is chosen before the state's lists are full.
 func (c *Cleaner) shouldBlank() bool {
 	log, erasures := &c.State.Summary, &c.State.Cleaning.Erasures
-	if !erasures.MayBlank(erasures.Count()) || c.State.Format() < 9 || c.now < c.collection.restUntil {
+	if c.config.BlankedSegments == 0 || !erasures.MayBlank(erasures.Count()) || c.State.Format() < 9 || c.now < c.collection.restUntil {
 		return false
 	}
 	segmentBytes := int64(c.config.SegmentBytes)
-	return log.BytesIn(log.Deleted, log.LogID.End.Segment(), c.config.SegmentBytes) >= leastBlankedSegments*segmentBytes &&
+	return log.BytesIn(log.Deleted, log.LogID.End.Segment(), c.config.SegmentBytes) >= int64(c.config.BlankedSegments)*segmentBytes &&
 		c.order.Room > int64(2*c.config.TaintedSegments)*segmentBytes &&
 		erasures.Weight() < packs.MostWeight/2 && len(log.Hashes.Amendments) < hashtree.MostAmendments/2 &&
 		c.State.ObstacleToBlanking(erasures.Count()) == nil

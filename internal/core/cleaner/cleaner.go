@@ -55,6 +55,7 @@ type Config struct {
 	Keys                    int // That one compaction holds in memory.
 	// TaintedSegments is how far beyond the log's end any node may have a file with bytes of the log so far.
 	TaintedSegments int
+	BlankedSegments int // See replica.Limits.
 	// Pause is how long a record is left alone, and the least time between two looks for dead segments.
 	Pause time.Duration
 }

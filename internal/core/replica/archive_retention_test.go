@@ -242,6 +242,7 @@ func TestAnErasureWritesAboutAsMuchAsItErases(t *testing.T) {
 	const entries = 40
 	value := []byte("a value that is kept")
 	c, archive := newExpiringTrio(t, 0, 0)
+	c.restartWithBlanking()
 	for range entries {
 		c.mustWrite(func() wire.Write { return lockstep.Append("", 0, "s", value) })
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/rescue"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -23,12 +24,19 @@ func withValueToBlank(t *testing.T) (*trio, *disk.Archive) {
 	archive.KeepsVersions = true
 	c := newTrio(t, archive)
 	c.retain(2, false, 1, 2)
-	c.restart(0, 1, 2)
+	c.restartWithBlanking()
 	both := lockstep.Append("", 0, "s", nil)
 	both.Batches[0].Batch = wire.NewBatch(wire.Record{Value: toBlank}, wire.Record{Value: besideIt})
 	c.do(t, both)
 	c.grow(24)
 	return c, archive
+}
+
+func (c *trio) restartWithBlanking() {
+	for i := range c.configs {
+		c.configs[i].Limits.BlankedSegments = replica.DefaultLimits().BlankedSegments
+	}
+	c.restart(0, 1, 2)
 }
 
 // eraseAndSearch reports whether the erasure was blanked.

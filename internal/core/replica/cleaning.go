@@ -17,7 +17,7 @@ func newCleaner(p *parts, random *rand.Rand) *cleaner.Cleaner {
 	return cleaner.New(cleaner.Config{
 		Node: p.config.Node, HasArchive: p.config.HasArchive, Retains: p.config.retains(), Pause: p.config.Timing.CleanPause,
 		RetainBytes: p.config.RetainBytes, SegmentBytes: limits.SegmentBytes, PackBytes: limits.PackBytes, Keys: limits.CleanerKeys,
-		TaintedSegments: 1 + store.MostReused + uncommitted,
+		TaintedSegments: 1 + store.MostReused + uncommitted, BlankedSegments: limits.BlankedSegments,
 	}, cleaner.Parts{
 		Node: p.node, State: p.state, Disk: p.upkeep, Rows: p.rows.Finder, Jobs: &p.jobs, Board: &p.board, Random: random, Present: p.keeper.Present,
 		RoomReturns: func() bool { return p.config.retains() && !p.diskShare.retentionKeepsUp() },

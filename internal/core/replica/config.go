@@ -136,15 +136,17 @@ type Limits struct {
 	MissingRanges     int // Stretches of missing log that are told apart, up to store.MaxRanges. The rest are joined.
 	PackBytes         int // Entries that the cleaner copies in one frame.
 	CleanerKeys       int // Keys that one pass of compaction holds, in about 50 bytes each.
-	IndexFanout       int // Postings in one block of a stream's index.
-	LoosePostings     int // Postings held in memory, beyond three for each stream, before they are written out early.
-	CachedRows        int // Rows of each of the state's tables that are kept decoded. 0 leaves that to the state.
-	GenerationBytes   int // Streams' rows in memory are a generation of this size, and a third of the next. With 0 none ever leaves.
-	RowFileBytes      int // A file of the rows that have left, as merges make it.
-	RowCacheBytes     int // For those files' filters and links, which take about 2.3 bytes a row.
-	FetchedRows       int // Rows from the files that are remembered, at least.
-	IssuedClients     int // Issued client IDs kept before those that have been idle for minutes leave memory.
-	ShelfBytes        int // Such IDs and idle Kafka producers that the files keep. With 0 they expire instead.
+	// BlankedSegments is the least log whose erasures are blanked, or 0 for none. A shorter one is as quickly collected, which frees its room too.
+	BlankedSegments int
+	IndexFanout     int // Postings in one block of a stream's index.
+	LoosePostings   int // Postings held in memory, beyond three for each stream, before they are written out early.
+	CachedRows      int // Rows of each of the state's tables that are kept decoded. 0 leaves that to the state.
+	GenerationBytes int // Streams' rows in memory are a generation of this size, and a third of the next. With 0 none ever leaves.
+	RowFileBytes    int // A file of the rows that have left, as merges make it.
+	RowCacheBytes   int // For those files' filters and links, which take about 2.3 bytes a row.
+	FetchedRows     int // Rows from the files that are remembered, at least.
+	IssuedClients   int // Issued client IDs kept before those that have been idle for minutes leave memory.
+	ShelfBytes      int // Such IDs and idle Kafka producers that the files keep. With 0 they expire instead.
 
 	// WidensForSlowDisks doubles UncommittedBytes while a majority's syncs are slow, and lets each follower have all of that in flight.
 	WidensForSlowDisks bool
@@ -196,6 +198,7 @@ func DefaultLimits() Limits {
 		MissingRanges:     store.MaxRanges,
 		PackBytes:         256 << 10,
 		CleanerKeys:       1 << 20,
+		BlankedSegments:   8,
 		IndexFanout:       128,
 		LoosePostings:     256 << 10,
 		GenerationBytes:   96 << 20,

@@ -40,9 +40,11 @@ func startHistory(t *testing.T, values ...string) *lockstep.Cluster {
 }
 
 func configFor(id wire.NodeID) replica.Config {
+	limits := replica.DefaultLimits()
+	limits.BlankedSegments = 0 // Many tests bring a collection about by an erasure.
 	return replica.Config{
 		Cluster: forkedCluster, Node: id, Self: wire.Member{ID: id}, Seeds: []wire.NodeID{1, 2, 3},
-		Limits: replica.DefaultLimits(), Timing: replica.DefaultTiming(),
+		Limits: limits, Timing: replica.DefaultTiming(),
 	}
 }
 

@@ -10,13 +10,17 @@ import (
 	"tideline/internal/sim/disk"
 )
 
-// noteBlanking follows a round. Until its hashes are recorded and fenced, no byte of the log may change.
-func (c *Cleaning) noteBlanking(command *wire.Blanking) {
-	switch command.Stage {
-	case wire.BlankingRewrites:
-		c.mayBlank = max(c.mayBlank, int(command.Count))
-	case wire.BlankingDone:
+// noteProgress follows the erasures. Until a round's hashes are recorded and fenced, no byte of the log may change.
+func (c *Cleaning) noteProgress(command wire.Command) {
+	switch command := command.(type) {
+	case *wire.Erased:
 		c.Erased = max(c.Erased, int(command.Count))
+	case *wire.Blanking:
+		if command.Stage == wire.BlankingRewrites {
+			c.mayBlank = max(c.mayBlank, int(command.Count))
+		} else if command.Stage == wire.BlankingDone {
+			c.Erased = max(c.Erased, int(command.Count))
+		}
 	}
 }
 

@@ -143,10 +143,8 @@ func (l *Ledger) apply(frame *sealed) {
 			l.Cleaning.add(command, frame)
 		case *wire.Erase:
 			l.Cleaning.erase(command, frame)
-		case *wire.Erased:
-			l.Cleaning.Erased = max(l.Cleaning.Erased, int(command.Count))
-		case *wire.Blanking:
-			l.Cleaning.noteBlanking(command)
+		case *wire.Erased, *wire.Blanking:
+			l.Cleaning.noteProgress(command)
 		case *wire.ExpireStreams:
 			l.expireStreams(command, frame)
 		case *wire.AdoptRows:

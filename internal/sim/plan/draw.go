@@ -276,6 +276,7 @@ func drawLimits(r *chance.Stream) replica.Limits {
 	const block = wire.BlockBytes
 	limits := replica.Limits{
 		PackBytes: 8 << 10, CleanerKeys: 64, // Even without trims, full disks can set the cleaner going.
+		BlankedSegments:  8,
 		WholeTxnBytes:    wholeTxnBytes,
 		SegmentBytes:     block * chance.Scale(r, 4, 256),
 		FrameBytes:       chance.Scale(r, 256, 4*block),

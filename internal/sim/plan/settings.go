@@ -116,7 +116,7 @@ func Defaults() Settings {
 			UsualFlightBytes: 64 << 10, CopiedBundleBytes: 64, BundleCacheBytes: 512 << 10, UploadBytes: 1 << 20,
 			DeliveryTurns: 256,
 			ConvoyReads:   16, ServedFetches: 8, MissingRanges: store.MaxRanges, SliceBytes: 16 << 10, WideBatches: 2048,
-			LentAppends: 4, PackBytes: 8 << 10, CleanerKeys: 64,
+			LentAppends: 4, PackBytes: 8 << 10, CleanerKeys: 64, BlankedSegments: 8,
 			WholeTxnBytes: wholeTxnBytes,
 		}},
 		Latency: 300 * time.Microsecond,

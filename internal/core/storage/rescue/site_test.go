@@ -70,6 +70,7 @@ func (s *site) start(which ...int) {
 			Cluster: s.id, Node: members[i].ID, HasArchive: s.archive != nil,
 			Limits: replica.DefaultLimits(), Timing: replica.DefaultTiming(),
 		}
+		config.Limits.BlankedSegments = 0 // Many tests bring a collection about by an erasure.
 		config.Limits.SegmentBytes, config.Limits.IndexFanout = entriesPerSegment*wire.BlockBytes, 16
 		config.Limits.CheckpointBytes, config.Limits.CacheBytes = 64<<10, 64<<10
 		if s.archive != nil {

@@ -214,6 +214,7 @@ func membersOf(ids []wire.NodeID) (list []wire.Member) {
 func (w *world) found() {
 	w.id, w.disks, w.running = 0xa<<56, map[wire.NodeID]*disk.Disk{}, map[wire.NodeID]*lockstep.Member{}
 	w.limits = replica.DefaultLimits()
+	w.limits.BlankedSegments = 0
 	w.limits.SegmentBytes = pick(w, 4, 4, 8, 16) * wire.BlockBytes
 	w.limits.IndexFanout = pick(w, 16, 16, 64)
 	w.limits.CheckpointBytes = pick(w, 16<<10, 64<<10, 1<<20)

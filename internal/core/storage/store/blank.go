@@ -48,7 +48,7 @@ func (b *BlankSegment) Check(disk Disk) (mustRewrite bool, err error) {
 	if beyond, err := disk.Read(name, size, 1); len(beyond) == 0 && err == nil {
 		return false, nil
 	}
-	if err := disk.Shrink(name, size); err != nil {
+	if err := ShrinkTo(disk, b.Segment, size); err != nil {
 		return false, err
 	}
 	return false, disk.Sync(name)
