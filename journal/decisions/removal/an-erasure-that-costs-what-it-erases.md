@@ -56,6 +56,7 @@ An erasure also destroys what its stream had lost before. Those entries have no 
 - The first trial hoped that a value of zeros with the same CRC would pass every check unchanged. The frame was refused, for its XXH3.
 - The search first asked for the start of every partition. Two of the first 21 seeds asserted, since that row may be on disk.
 - One seed in 320 sent a body of format 9 in an envelope of format 8. A node took its format from the state only after applying a frame, and not on installing a snapshot. That was true for any gated body.
+- The purge that is repeated after an erasure had never run in a log with nothing deleted, so its pause was zero, and the leader listed the archive without rest. The simulator passed that. A test whose jobs take no time hung.
 - A worker whose first pack had lost to another's waited for ever, and a late one could have begun a round over a futile one's hashes. Both were found by reading.
 
 ## The judge

@@ -165,7 +165,7 @@ func (u *Upkeep) purgeArchive() {
 		return
 	}
 	if u.State.Deleted <= e.purgedBefore {
-		isRepeatDue := u.State.Cleaning.Erasures.Ended() > 0 && u.now >= e.repeatAt
+		isRepeatDue := u.State.Cleaning.Erasures.Ended() > 0 && e.purgedBefore > 0 && u.now >= e.repeatAt
 		if (isRepeatDue || u.sparedBefore(e.purgedBefore) < e.spared) && u.now >= e.retryAt {
 			u.startPurge(e.purgedBefore, min(2*e.repeatPause, longestPurgePause))
 		}
