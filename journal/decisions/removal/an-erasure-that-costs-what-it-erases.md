@@ -9,7 +9,7 @@
 **The roofline.** To copy 200 GB in 5 minutes is 670 MB/s into every replica, and twenty times the bytes allowed. No [pipeline](the-cleaner-is-a-pipeline.md) gets there.
 Blanking writes 100 segments, or 6.7 GB. It reads the log twice in a row, once at the leader and once on every disk, so each read must make about 1.5 GB/s. A local NVMe device does that, and a network volume does not.
 
-MEASURED
+Its time has yet to be measured at that size.
 
 ## Three ways to destroy the bytes
 
