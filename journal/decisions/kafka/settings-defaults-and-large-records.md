@@ -45,6 +45,24 @@ The leader would need the length as it was sent, which a relay is not trusted to
 
 The command line used to refuse a large line before it sent the next. Once the leader judged it, the next line was saved behind the refused one. It now waits for a large line's outcome.
 
+### What they cost small appends
+
+The aim was that five such records a second leave small appends within twice their usual p99. **That is not shown, and the only figures miss it.** They are from a crowded VM, where five replicas on tmpfs with 2 ms syncs
+and their clients shared three cores with others' work. So they are no measure of the system. Ten clients sent 5,000 appends of 1 KB a second, for 3 s a row, in three runs.
+
+| beside | small appends' p99, ms | the large append's median, ms |
+| --- | --- | --- |
+| nothing | 27, 12, 17 | |
+| 1.2 MB by Go | 46, 40, 16 | 42, 45, 14 |
+| 8 MiB by Go | 191, 188, 39 | 1,215, 421, 61 |
+| eight entries of 1 MiB by Go, as was always allowed | 319, 169, 38 | 1,861, 415, 64 |
+| 8 MiB by Kafka's protocol | 55, 70, 36 | 61, 74, 47 |
+| 8 MiB by HTTP | 44, 124, 34 | 87, 120, 60 |
+
+One large record costs what an append of that size did already. By arithmetic the aim is out of reach while an append is one frame: 8 MiB takes 27 ms to reach four followers over 10 Gbit/s, and every later frame commits behind it.
+Five a second then hold up an eighth of all appends. To meet it, the bytes must travel ahead of their place in the log, as a proxy's copies do, and be written there too. No such attempt was made.
+In the same runs small appends had a p99 of 13 to 21 ms with `LogAppendTime`, 15 to 20 with `before.max.ms` and 12 to 15 with `after.max.ms`, which the noise hides.
+
 ## A large transaction's bystanders
 
 One open transaction could take all of its user's share of the state, and a 50 KB one then failed. A transaction of over 1 MiB now stops 2 MiB short. Its batches are still in memory.
