@@ -323,3 +323,49 @@ func TestABacklogIsRefusedOnlyOnceLightWritesAreLate(t *testing.T) {
 		t.Errorf("%d writes were refused and %d are left, of %d connections", refused, q.count, connections)
 	}
 }
+
+// bursts is a bundle with ten appends from each of so many connections.
+func bursts(first, connections int) stretch {
+	var senders []Connection
+	for c := range connections {
+		senders = append(senders, slices.Repeat([]Connection{Connection(first + c)}, 10)...)
+	}
+	return bundled("", 0, 1000, senders...)
+}
+
+func TestABundleOfBurstsStaysWholeInAnOverload(t *testing.T) {
+	t.Parallel()
+	q, _ := jam()
+	user, early := q.turns[0], origin{connection: 1}
+	q.push(queued(early, 1000, -1))
+	before := len(user.front.waiting()) + len(user.backlog.waiting())
+	q.push(bursts(1, 8))
+	if stretches := len(user.front.waiting()) + len(user.backlog.waiting()) - before; stretches != 1 {
+		t.Errorf("it has become %d stretches", stretches)
+	}
+	for {
+		if w := q.popNext(); w.origin() == early {
+			if w.arrivedAt != -1 {
+				t.Error("a burst has passed its connection's earlier write")
+			}
+			return
+		}
+	}
+}
+
+func BenchmarkQueueInAFlood(b *testing.B) {
+	const connections, perBundle = 2000, 8
+	q, _ := jam()
+	var bundles []stretch
+	for first := 0; first < connections; first += perBundle {
+		bundles = append(bundles, bursts(1000+first, perBundle))
+	}
+	served := 0
+	for i := 0; b.Loop(); i++ {
+		for q.push(bundles[i%len(bundles)]); q.bytes > 10<<20; served++ {
+			l := q.next(wideOpen)
+			q.pop(l, l.first().len())
+		}
+	}
+	b.ReportMetric(float64(served)/float64(b.N), "stretches/bundle")
+}

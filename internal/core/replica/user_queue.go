@@ -95,6 +95,13 @@ func (u *userQueue) push(s stretch) {
 func (u *userQueue) share(run *stretch, largest, fullBacklog int, mayBeLight bool) {
 	from := run.origin()
 	has := u.loads[from]
+	// A burst that no light connection sends stays whole. Each piece would be decided, logged and answered by itself.
+	isHeavy := has.backlogBytes > 0 || run.len() > 2*lightWrites
+	if u.loads != nil && isHeavy && run.bundle.Heaviest <= largest && run.size <= fullBacklog-has.backlogBytes {
+		u.demote(&has, run.serial)
+		has.backlogBytes += run.size
+		u.backlog.push(run.cut(run.len()))
+	}
 	for run.len() > 0 && run.firstSize() <= largest && has.backlogBytes < fullBacklog {
 		switch w := run.cut(1); {
 		case u.loads == nil || has.isEmpty():

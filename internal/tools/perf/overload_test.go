@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"testing"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/tools/bench/report"
 	"tideline/internal/tools/bench/score"
 )
@@ -163,4 +164,20 @@ faults = [{ at_s = 0, do = 'no_archive', target = 'all', for_s = 8 }]`
 	onEachSeed(t, "8 s", outage, []string{"disk.mb_s=400"}, func(t *testing.T, result *report.Report) {
 		within(t, "the append p99 after its return", worstP99(result.Timeline.Appends[8:]), 0, 3*worstP99(result.Timeline.Appends[2:8]))
 	})
+}
+
+// Each message costs so much that the clients' sockets fill the one core that is left to the leader. Any other would fare the same.
+func TestALeaderWhoseLastCoreIsFilledByItsClientsIsKept(t *testing.T) {
+	t.Parallel()
+	const text = `
+seconds = 6
+warmup_seconds = 1
+streams = { count = 20 }
+producers = [{ count = 400, rate = 12000, zipf = 0.7, sizes = [[100, 1]] }]
+faults = [{ at_s = 1, do = 'fewer_cores', target = 'all', cpu_percent = 7, for_s = 5 }]`
+	bug, result := knownbug.Sometimes(t, "starved-1"), passes(t, options(t, parse(t, text), 0, "rack", "processor.socket_us=50"))
+	within(t, "the rate meanwhile", savedIn(result, 1, 6), 0.9*12000, 1.1*12000)
+	if result.ElectionsWithoutFault > 0 {
+		bug.Errorf("there were %d elections", result.ElectionsWithoutFault)
+	}
 }
