@@ -94,6 +94,7 @@ func (r *copier) receiveInOrder(message *wire.Replicate) {
 	// To a team, an empty message speaks only of what came before it on the same connection.
 	mayOvertake := r.uplink.IsDistant() || r.uplink.IsInTeam() && len(message.Frames) > 0
 	if mayOvertake && message.After.End > r.log.Last().End {
+		r.uplink.FramesArrived()
 		r.strands.hold(r.now, message, 2*relay.DistantWindows*r.config.WindowBytes)
 	} else {
 		r.early.receiveOrHold(r.Node, message, r.receiveFrames)

@@ -33,6 +33,9 @@ func (u *Uplink) IsInTeam() bool { return u.key != 0 }
 // IsFromTeam reports whether a message shows that its sender has the same source.
 func (u *Uplink) IsFromTeam(message *wire.Replicate) bool { return u.key != 0 && message.Team == u.key }
 
+// FramesArrived notes that the source is sending, though perhaps nothing that can be taken yet.
+func (u *Uplink) FramesArrived() { u.arrivedAt = u.tree.now }
+
 // PassOn sends a source's message to those whom it names. It does not wait until this relay can take the frames itself.
 func (u *Uplink) PassOn(from wire.NodeID, message *wire.Replicate) {
 	t, key := u.tree, u.key

@@ -90,7 +90,7 @@ func (m *team) hasGivenKeyTo(v *visitor) bool {
 }
 
 // deal sends the members what they lack. Those that have been sent the same go on together, the furthest behind first, so that
-// they merge with the next.
+// they merge with the next. Those between get a trickle meanwhile: if all shared what the link has to spare, none would gain on the log.
 func (m *team) deal() {
 	members := m.members[:0]
 	for _, v := range m.tree.visitors {
@@ -102,7 +102,7 @@ func (m *team) deal() {
 		m.measure()
 	}
 	slices.SortStableFunc(members, func(a, b *visitor) int { return cmp.Compare(a.next.End, b.next.End) })
-	for len(members) > 0 {
+	for isCatchingUp := false; len(members) > 0; {
 		level := 1
 		for level < len(members) && members[level].next == members[0].next {
 			level++
@@ -111,12 +111,17 @@ func (m *team) deal() {
 		if level < len(members) {
 			until = min(until, members[level].next.End)
 		}
-		takers := m.takersAmong(members[:level], level < len(members))
+		areBehind, window := level < len(members), m.window()
+		if areBehind && isCatchingUp {
+			window = 1
+		}
+		takers := m.takersAmong(members[:level], areBehind, window)
 		var frames []wire.Frame
 		if len(takers) > 0 && takers[0].next.End < until {
 			frames = m.tree.host.FramesAfter(takers[0].next, min(dealtBytes, m.tree.host.BytesBetween(takers[0].next.End, until)))
 		}
 		if len(frames) == 0 {
+			isCatchingUp = isCatchingUp || slices.ContainsFunc(members[:level], func(v *visitor) bool { return !m.crawls(v) })
 			members = members[level:]
 			continue
 		}
@@ -129,10 +134,10 @@ func (m *team) deal() {
 // only if it is far behind that. Otherwise a full link would part them, as each one's window opened at another time.
 //
 // Newcomers that are behind wait for a moment, since a dead relay's children all come at once, and lack the same.
-func (m *team) takersAmong(level []*visitor, areBehind bool) (takers []*visitor) {
-	t, window, mayGoOn := m.tree, m.window(areBehind), false
+func (m *team) takersAmong(level []*visitor, areBehind bool, window int) (takers []*visitor) {
+	t, mayGoOn := m.tree, false
 	for _, v := range level {
-		if ahead := t.host.BytesBetween(v.Taken.End, v.next.End); ahead < 2*m.window(false) {
+		if ahead := t.host.BytesBetween(v.Taken.End, v.next.End); ahead < 2*m.window() {
 			takers = append(takers, v)
 			mayGoOn = mayGoOn || ahead < window && (!areBehind || t.now-v.startedAt >= t.timers.Heartbeat/2)
 		}
@@ -143,21 +148,16 @@ func (m *team) takersAmong(level []*visitor, areBehind bool) (takers []*visitor)
 	return takers
 }
 
-// window is a fraction of a second of the log, whatever its rate, and all that are behind share half of that. A backlog that was sent
-// at once would hold up all else on the link for seconds. Relays would then leave, and each be sent its backlog again elsewhere.
-func (m *team) window(areBehind bool) int {
+// window is a fraction of a second of the log, whatever its rate. A backlog that was sent at once would hold up all else on the link for
+// seconds. Relays would then leave, and each be sent its backlog again elsewhere.
+func (m *team) window() int {
 	usual := m.tree.config.WindowBytes
-	window := min(max(m.recentBytes/2, min(usual, leastWindowBytes)), teamWindows*usual/2)
-	if !areBehind {
-		return window
-	}
-	levels := 0
-	for i := 1; i < len(m.members); i++ {
-		if m.members[i].next != m.members[i-1].next {
-			levels++
-		}
-	}
-	return max(window/2/max(levels, 1), 1)
+	return min(max(m.recentBytes/2, min(usual, leastWindowBytes)), teamWindows*usual/2)
+}
+
+// crawls reports whether a member has long failed to take what it was sent.
+func (m *team) crawls(v *visitor) bool {
+	return len(v.hands) > 0 && m.tree.now-v.hands[0].dealtAt > 2*m.tree.timers.ElectionTimeout
 }
 
 func (m *team) dealFrames(frames []wire.Frame, takers []*visitor) {
@@ -176,7 +176,7 @@ func (m *team) route(frames []wire.Frame, takers []*visitor, mayPass bool) {
 		passer = m.choosePasser(takers)
 	}
 	bytes := m.tree.host.BytesBetween(after.End, last.End)
-	m.spareBytes = min(m.spareBytes+bytes/4, max(m.window(false)/4, bytes))
+	m.spareBytes = min(m.spareBytes+bytes/4, max(m.window()/4, bytes))
 	var passTo []wire.Contact
 	for _, v := range takers {
 		dealt := v.handEnding(last.End)
