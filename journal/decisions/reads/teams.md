@@ -53,13 +53,29 @@ The steady state worked at the first try. Every fault on a capped link then coll
 - **The source can send what a dead passer owed.** That is a copy for each member. With a tenth of 100 frozen, at half of the links' rate, readers paused for 19 s. It now deals those frames again, once.
 - **Orphans can be sent their backlogs.** Ten come at once. They now wait 20 ms for each other, and are dealt to together. With the former, and with one relay at a time sent up to a vacancy, the pause was 0.95 s.
 - **The usual window will do for a backlog.** It is seconds of a slow link. Beacons and frames came late, children left, and each new source sent the backlog again. Sixty relays never recovered, and starved the voters' links.
-  The window now follows the log's rate, and all that are behind share one. The same run then paused readers for 0.73 s. That change came with the two below, and they were not timed apart.
+  The window now follows the log's rate. The same run then paused readers for 0.73 s. That change came with those on shunning and vacancies, and they were not timed apart.
+- **Those behind can share a window.** Then none gains on the log. One group now goes at a time.
 - **A member may shun any passer.** In an overload all are shunned. Now it shuns a third at most, and the source sends only a quarter more for that.
 - **A vacancy should be filled at once.** Every relay that writes saw it, and came.
 - **A newcomer shows the team's key within 80 ms.** On real processes with full links it did not, and was then sent a whole window as of old.
 - **The samples stay fair.** Four relays now have all the rest below them, so a replica knew 128 of 284. Those four now report 128 each.
 
 The scenario `team` was twice staged wrongly before it was first committed to the main line: it handed over before there was a leader, and awaited removal from an archive that had no limit.
+
+## What is not met
+
+The bytes are as planned, and the model holds through a frozen or crawling tenth at half of the links' rate. **Real processes with capped links do not reliably hold.**
+After the fixes above they were run only with 30 to 60 relays on four cores of a crowded machine, so starvation cannot be told from design. Every finished audit passed. Two runs were too overloaded to be audited.
+
+| link, log in MB/s | change | delivery p99 | others' pause when a tenth froze |
+| --- | --- | --- | --- |
+| 6, 3 | no backlog before the key | 1.7 s | 2.6 s, and appends timed out |
+| 6, 3 | one group catches up at a time | 2.9 s | 1.1 s |
+| 9, 3 | the same | 3.2 s | 1.7 s, and appends timed out |
+
+In each a follower's link was full. A stall of 600 ms sends a relay's children to the followers, and there they stay until the load ends. The likely cause is arithmetic: a group that is behind is a second stream from
+the source, which must outrun the log, so the source needs well over twice the log's rate. The next step is to deal new frames to a late member at once, which costs the source nothing, and to have the other members
+send its backlog from their own caches. Followers should also bound what they give relays, so that commits never wait for that. A run of 1,000 relays in the model did not end in 75 s, so their delay is not measured.
 
 ## What it costs
 
