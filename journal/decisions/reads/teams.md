@@ -72,8 +72,9 @@ After the fixes above they were run only with 30 to 60 relays on four cores of a
 | 6, 3 | no backlog before the key | 1.7 s | 2.6 s, and appends timed out |
 | 6, 3 | one group catches up at a time | 2.9 s | 1.1 s |
 | 9, 3 | the same | 3.2 s | 1.7 s, and appends timed out |
+| no cap, 3 | the same | 0.32 s, with the busiest relay at 1.30 + 1.68 | 0.73 s |
 
-In each a follower's link was full. A stall of 600 ms sends a relay's children to the followers, and there they stay until the load ends. The likely cause is arithmetic: a group that is behind is a second stream from
+In each capped run a follower's link was full. A stall of 600 ms sends a relay's children to the followers, and there they stay until the load ends. The likely cause is arithmetic: a group that is behind is a second stream from
 the source, which must outrun the log, so the source needs well over twice the log's rate. The next step is to deal new frames to a late member at once, which costs the source nothing, and to have the other members
 send its backlog from their own caches. Followers should also bound what they give relays, so that commits never wait for that. A run of 1,000 relays in the model did not end in 75 s, so their delay is not measured.
 
