@@ -23,7 +23,7 @@ type Message interface {
 const (
 	// ProtocolVersion is the version of clients' messages, which a Hello states. They only grow: by new tags, and as Codec.More
 	// says. It rises when a node gains something to say that older clients cannot skip, and must not be sent.
-	ProtocolVersion = 10
+	ProtocolVersion = 11
 	// FirstProtocolVersion is the oldest that is served, by this release and every later one.
 	FirstProtocolVersion = 10
 	// PeerProtocolVersion is what a PeerHello states. It need never change, since each Envelope states its own Format.

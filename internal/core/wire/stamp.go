@@ -3,6 +3,8 @@ package wire
 import (
 	"encoding/binary"
 	"slices"
+
+	"tideline/internal/core/base/compression"
 )
 
 // batchStamped is the attribute that Kafka calls LogAppendTime. Every record of such a batch has the batch's MaxTime, whatever
@@ -53,3 +55,61 @@ func (b Batch) stampedLike(original Batch) Batch {
 
 // Misdated is the Offset of an Invalid that refuses a record for a date beyond its topic's limits.
 const Misdated Offset = 1
+
+// StampsProtocolVersion is the first whose clients can read a stamped batch. Older ones are sent Entries.Unstamped.
+const StampsProtocolVersion = 11
+
+// unstamped has the same records, with the stamp written into each.
+func (b Batch) unstamped() Batch {
+	builder := NewBatchBuilder(len(b))
+	if b.Scan(func(record RawRecord) { builder.copy(&record, nil) }) != nil {
+		return b // Its reader will find the fault too.
+	}
+	var dated Batch
+	if b.Compressed() {
+		dated = builder.finishWith(compression.Zstd, compression.AppendZstd)
+	} else {
+		dated = builder.Finish()
+	}
+	dated.Place(b.Offset(), b.Epoch())
+	return dated
+}
+
+// HasStamped reports whether any of the message's batches is.
+func (e *Entries) HasStamped() bool {
+	for c := (Codec{data: e.Data, decoding: true}); c.remaining() > 0 && !c.failed; {
+		if _, _, batch := takeDelivery(&c); len(batch) >= BatchHeaderBytes && Batch(batch).IsStamped() {
+			return true
+		}
+	}
+	return slices.ContainsFunc(e.lent, func(d Delivery) bool { return d.Batch.IsStamped() })
+}
+
+// Unstamped gives messages that tell a reader the same as this one, with no stamped batch. That is one, unless the batches
+// compress far worse than they did for their producers.
+func (e *Entries) Unstamped(yield func(*Entries) bool) {
+	const pieceBytes = MaxMessageBytes - MaxFrameBytes - 1<<20 // Any batch fits behind so many.
+	var all, piece []Delivery
+	if e.Deliveries(func(d Delivery) { all = append(all, d) }) != nil {
+		yield(e)
+		return
+	}
+	rest, bytes := *e, 0
+	rest.Data = nil
+	for _, d := range all {
+		if bytes > pieceBytes && rest.From < d.Index && d.Index < rest.Next {
+			head := rest
+			head.Next, head.Removed = d.Index, rest.Removed.Within(rest.From, d.Index)
+			if head.Lend(piece); !yield(&head) {
+				return
+			}
+			rest.From, rest.Removed, rest.Before, piece, bytes = d.Index, rest.Removed.Within(d.Index, rest.Next), nil, nil, 0
+		}
+		if d.Batch.IsStamped() {
+			d.Batch = d.Batch.unstamped()
+		}
+		piece, bytes = append(piece, d), bytes+len(d.Batch)
+	}
+	rest.Lend(piece)
+	yield(&rest)
+}

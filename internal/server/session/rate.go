@@ -84,11 +84,15 @@ func (s *Session) pace(request *wire.ReadRequest) {
 	if s.user.ReadRate() == 0 {
 		return
 	}
+	s.addPaced(request.ID)
+	request.Credit = s.passCredit(request.ID, max(request.Credit, 1))
+}
+
+func (s *Session) addPaced(id wire.RequestID) {
 	if s.paced == nil {
 		s.paced = make(map[wire.RequestID]*pacedRead)
 	}
-	s.paced[request.ID] = new(pacedRead)
-	request.Credit = s.passCredit(request.ID, max(request.Credit, 1))
+	s.paced[id] = new(pacedRead)
 }
 
 // passCredit takes in credit from the client, and returns how much to give the replica now.
@@ -112,10 +116,28 @@ func (s *Session) renewCredit(entries *wire.Entries) {
 	if read := s.paced[entries.ID]; read != nil {
 		read.fromClient -= int64(entries.Size())
 		read.atReplica -= int64(entries.Size())
-		if more := s.passCredit(entries.ID, 0); more > 0 {
-			s.tell(replica.FromClient{Connection: s.connection, Message: &wire.Credit{ID: entries.ID, Bytes: more}})
-		}
+		s.topUp(entries.ID)
 	}
+}
+
+func (s *Session) topUp(id wire.RequestID) {
+	if more := s.passCredit(id, 0); more > 0 {
+		s.tell(replica.FromClient{Connection: s.connection, Message: &wire.Credit{ID: id, Bytes: more}})
+	}
+}
+
+// Resized says that a door has sent so many more bytes of a read than the replica made, or fewer. The client counts its credit by what arrives.
+func (s *Session) Resized(id wire.RequestID, moreBytes int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.reads[id] == 0 || moreBytes == 0 {
+		return
+	}
+	if s.paced[id] == nil {
+		s.addPaced(id) // With no limit, only the difference between its two counts matters.
+	}
+	s.paced[id].fromClient -= int64(moreBytes)
+	s.topUp(id)
 }
 
 // dropHeld spares the user's rate the entries of a read that has been cancelled.

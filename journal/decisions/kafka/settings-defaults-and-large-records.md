@@ -27,7 +27,7 @@ A default `message.max.bytes` would have taken every small append off the planne
 | --- | --- |
 | Rewrite each record's time | It expands and compresses every batch on the leader's turn, and consumers would still be told `CreateTime`. |
 | Set the attribute at a fetch | Wrong for records from before the setting, and for every other door. |
-| **Set Kafka's attribute and the header's time when the append is decided** | Chosen. It costs a copy and a CRC. Go clients of 0.2.0 fail on such a batch with an error, and show no wrong date. |
+| **Set Kafka's attribute and the header's time when the append is decided** | Chosen. It costs a copy and a CRC. Go clients of 0.2.0 cannot parse such a batch, so [their door rewrites it](../../reviews/settings-and-large-records-under-test.md). |
 
 The first draft would have broken retries: a producer's row recognises its first batch by the batch's latest time, which the stamp replaces.
 Consumers ignore a stamped batch's first time, so that field keeps the producer's. The stamp goes on a copy, because the door sends the original again after an election, and a proxy's peers hold it.

@@ -27,6 +27,7 @@ type intake struct {
 	connection net.Conn
 	reader     *socket.Reader
 	client     *session.Session
+	replies    *outlet
 	round      *poll.Round // Not nil while the poller has the connection.
 	ended      func(error) // The error is nil if it was the session that ended first.
 
@@ -170,6 +171,7 @@ func (in *intake) decode(admitted int) error {
 		if request.Version < wire.FirstProtocolVersion {
 			return wire.ProtocolError(request.Version)
 		}
+		in.replies.predatesStamps.Store(request.Version < wire.StampsProtocolVersion)
 	}
 	cost := session.Cost(request)
 	if isCompressed(request) || cost > admitted+largeBytes && !in.client.Admits(in.cost+cost) {

@@ -47,7 +47,7 @@ func converse(connection net.Conn, reader *socket.Reader, user *security.User, h
 	poll.NeverWait(connection)
 	replies := &outlet{connection: connection, client: client, duty: poll.NewDuty(), ended: make(chan struct{})}
 	client.OnReply(replies.duty.Ring)
-	requests := &intake{connection: connection, reader: reader, client: client, ended: func(err error) {
+	requests := &intake{connection: connection, reader: reader, client: client, replies: replies, ended: func(err error) {
 		client.End(complaintTo(user, err))
 		reader.Close()
 		<-replies.ended

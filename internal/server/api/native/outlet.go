@@ -2,6 +2,8 @@ package native
 
 import (
 	"net"
+	"slices"
+	"sync/atomic"
 
 	"tideline/internal/core/wire"
 	"tideline/internal/net/poll"
@@ -20,6 +22,8 @@ type outlet struct {
 	duty       *poll.Duty
 	replies    []wire.Message // Taken from the session, and not yet written.
 	ended      chan struct{}
+	// predatesStamps says that the client is from before wire.StampsProtocolVersion.
+	predatesStamps atomic.Bool
 }
 
 // leave reports false if the connection has no poller.
@@ -42,14 +46,14 @@ func (o *outlet) writeSmall() (more bool) {
 		if o.replies, more = o.client.Borrow(o.replies, bulkyBytes); len(o.replies) == 0 {
 			break
 		}
-		more = entryBytes(o.replies) <= bulkyBytes && o.write()
+		more = entryBytes(o.replies) <= bulkyBytes && o.firstUnreadable() < 0 && o.write()
 	}
 	return more
 }
 
 // writeBulky writes what made writeSmall stop. If nothing did, or the write fails, it ends the session and reports false.
 func (o *outlet) writeBulky() (open bool) {
-	if len(o.replies) > 0 && o.write() {
+	if len(o.replies) > 0 && o.writeReadably() {
 		return true
 	}
 	o.client.End(nil)
@@ -58,9 +62,43 @@ func (o *outlet) writeBulky() (open bool) {
 }
 
 func (o *outlet) write() bool {
-	err := socket.WriteAtOnce(o.connection, o.replies, entryBytes(o.replies))
+	open := o.send(o.replies...)
 	o.replies = o.replies[:0]
-	return err == nil
+	return open
+}
+
+func (o *outlet) send(replies ...wire.Message) bool {
+	return len(replies) == 0 || socket.WriteAtOnce(o.connection, replies, entryBytes(replies)) == nil
+}
+
+// firstUnreadable is the place of the first reply that the client is too old for, or -1.
+func (o *outlet) firstUnreadable() int {
+	if !o.predatesStamps.Load() {
+		return -1
+	}
+	return slices.IndexFunc(o.replies, func(reply wire.Message) bool {
+		entries, ok := reply.(*wire.Entries)
+		return ok && entries.HasStamped()
+	})
+}
+
+// writeReadably rewrites those replies. That may expand and compress megabytes, so it is not for a poller.
+func (o *outlet) writeReadably() bool {
+	for at := o.firstUnreadable(); at >= 0; at = o.firstUnreadable() {
+		entries := o.replies[at].(*wire.Entries)
+		if !o.send(o.replies[:at]...) {
+			return false
+		}
+		o.replies = slices.Delete(o.replies, 0, at+1)
+		counted := entries.Size()
+		for piece := range entries.Unstamped {
+			if o.client.Resized(entries.ID, piece.Size()-counted); !o.send(piece) {
+				return false
+			}
+			counted = 0
+		}
+	}
+	return o.write()
 }
 
 func entryBytes(replies []wire.Message) (bytes int) {

@@ -1,0 +1,1 @@
+# Settings, defaults and large records under test
