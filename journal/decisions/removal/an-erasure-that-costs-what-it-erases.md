@@ -9,7 +9,18 @@
 **The roofline.** To copy 200 GB in 5 minutes is 670 MB/s into every replica, and twenty times the bytes allowed. No [pipeline](the-cleaner-is-a-pipeline.md) gets there.
 Blanking writes 100 segments, or 6.7 GB. It reads the log twice in a row, once at the leader and once on every disk, so each read must make about 1.5 GB/s. A local NVMe device does that, and a network volume does not.
 
-Its time has yet to be measured at that size.
+## Measured
+
+**200 GB was not run.** Each row is one run. The values were a serial number and a million zeros, with holes punched in sealed files. Disks and archive were on tmpfs, with 2 ms syncs and default segments.
+One key had 100 entries, evenly spread. Beside its erasure ran 60,000 appends a second, of 100 bytes each and with no readers. No floor was measured.
+
+| machine | log | voters | `erase` took | written on a replica | append p99 of the median second, before and during | worst second |
+| --- | --- | --- | --- | --- | --- | --- |
+| 32 EPYC vCPUs, with 0.7 withheld | 83 GB | 3 | 92 s | 100 files, 6.69 GB | 8.0 and 10.5 ms | 15.9 ms |
+| four cores of a crowded machine | 30 GB | 1 | 141 s | the same | 55 and 153 ms | 326 ms |
+
+Afterwards no file had an erased value, and the 100 entries of another key were read back. The bytes written do not depend on the log's size. If all of the time did, the first machine would take 220 s for 200 GB,
+but holes in tmpfs read faster than a device. The estimate that `erase` shows leaves out the rewriting, so it is too short: at 8% it said 36 s.
 
 ## Three ways to destroy the bytes
 
@@ -64,7 +75,7 @@ An erasure also destroys what its stream had lost before. Those entries have no 
 The search of disks and objects for erased values is unchanged. Where the ledger compared a copy with its frame byte for byte, it now also takes one that differs only in records which the log has erased,
 and only once the round has reached its rewrites (`sim/ledger/blanking.go`). It checks each record that is left against its own list.
 
-About one in eight plans with Kafka's clients begins with a user who only erases. Of the first 321, 168 finished a round, 557 in all, and 38 rounds were futile. Three scenarios aim at it, and they catch seven planted bugs, in at most five seeds each.
+About one in eight plans with Kafka's clients begins with a user who only erases. Of the first 321, 168 finished a round, 557 in all, and 38 rounds were futile. A later sweep of 353 plans with trims had one failure, which the commit before has too. Three scenarios aim at it, and they catch seven planted bugs, in at most five seeds each.
 An eighth, which left a file's tail, survived 120 seeds: short segments are shrunk anyway, and a full one has under a frame behind it. `TestBlankingTakesACopyThatLiesBehindASegmentsLastFrame` covers that.
 
 ## Limits

@@ -244,8 +244,8 @@ func (l *blankingLeader) visit(u *Upkeep, segments []wire.Segment, job func(stor
 func BlankingStatus(u *Upkeep) (status wire.CollectionStatus, isBlanking bool) {
 	s, cut := u.blankingLeader.current(u), u.State.Cleaning.Erasures.Blanking.Cut
 	switch own := &u.blanking; {
-	case s == nil:
-		return status, false
+	case s == nil: // It may be between two stages.
+		return status, u.Node.Role() == wire.Leader && u.State.Cleaning.Erasures.IsBlanking()
 	case s.stage == wire.BlankingRewrites && own.count == s.count && own.next < cut && own.busy:
 		return own.pace.status(u, own.next, cut), true
 	case s.wait != "":
