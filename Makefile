@@ -76,6 +76,12 @@ soak: build
 turnover: build
 	go run ./test/turnover $(FLAGS)
 
+# The largest sizes, on real processes: 2 TiB on five voters, 2^32 entries, and a follower that is 90 million behind. The first takes
+# hours, and needs root or fusermount. They are no part of `make test`.
+.PHONY: terabytes billions behind
+terabytes billions behind: build
+	go run ./test/large $(FLAGS) $@
+
 # The black-box check of test/promises/promises.md, on real processes. It needs root, and is no part of `make test`.
 ROUNDS ?= doctored all
 promises: build
