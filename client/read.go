@@ -35,7 +35,7 @@ type Query struct {
 	// Partitions, if there are any, are the only ones to read of each topic.
 	Partitions []int
 	// Prefix takes the place of Streams and Topics: it reads every stream whose name begins so, new ones included. The replica
-	// goes through the whole log for it, so to replay a few streams of a large log is quicker by their names.
+	// goes through the whole log for it only if it has over 1,024 streams, or over an eighth of the entries.
 	Prefix string
 	// Shards, unless it is zero, divides the streams by their names into so many, up to 64, of which only number Shard is read.
 	Shard, Shards int

@@ -1962,3 +1962,4 @@ With security, each change of users or topics now adds an entry, which no read o
 - `TestAMessageWithAFlippedBitOrCutShortIsRefused` leaves out the last flag of a `Status`, which the release before does not send.
 - `TestAnErasureWritesAboutAsMuchAsItErases` is no longer marked as a known bug.
 - The tests of `replica` and `rescue` run with `BlankedSegments` 0, but for those of blanking and H91's. Many bring a collection about by an erasure, and seven failed when they got none. Others would have passed without reaching what they test.
+| `TestAReadIsToldOfItsProgressWhileItsFilterLeavesAllOut` | Its filter is a shard, and no longer a prefix, since a rare prefix is now answered at once. | As strict. The read still scans the same log, with the same limits. |

@@ -28,10 +28,11 @@ var (
 	parent   = flag.String("dir", "", "where to make the run's directory")
 	workload = flag.String("workload", "workloads/harrowgate.toml", "the load")
 	length   = flag.Duration("length", 320*time.Second, "how long the load runs")
-	rounds   = flag.Int("rounds", 3, "how often each figure is measured")
+	rounds   = flag.Int("rounds", 3, "how often each figure is measured; with 0 only the load reports")
 	delay    = flag.Duration("delay", 100*time.Millisecond, "of each request to the store")
 	rate     = flag.Float64("rate", 80, "of each request to the store, in MB/s")
 	retainMB = flag.Int64("retain-mb", 2000, "what each replica keeps")
+	syncTime = flag.Duration("sync", 0, "what each sync takes, in whole milliseconds")
 )
 
 func main() {
@@ -56,7 +57,9 @@ func run(ctx context.Context) error {
 	defer t.store.Close()
 	t.Cluster, err = local.Open(local.Options{
 		Dir: filepath.Join(dir, "cluster"), Binary: *program, RetainMB: *retainMB, Prewarm: true,
-		Configure: func(settings *config.Config) { settings.Archive = t.store.Archive() },
+		Configure: func(settings *config.Config) {
+			settings.Archive, settings.Testing.SyncMS = t.store.Archive(), uint16(syncTime.Milliseconds())
+		},
 	})
 	if err != nil {
 		return err

@@ -37,6 +37,9 @@ type sample struct {
 }
 
 func (t *trial) measure(ctx context.Context) error {
+	if *rounds == 0 {
+		return nil
+	}
 	if _, err := t.await(ctx, func(s sample) bool { return s.Archived > 0 }); err != nil {
 		return err
 	}

@@ -337,11 +337,13 @@ func (f *Feed) endErrand(e *errand, last *result) {
 	case r.closed:
 	case errors.Is(last.err, errNeedsArchive):
 		f.waitForArchive(r)
-	case last.err != nil && f.rebuilding.worksAround(r, last.err):
+	case last.err != nil && !r.narrowing.isOn && f.rebuilding.worksAround(r, last.err):
 	default:
-		r.inArchive = e.usedArchive
+		// A read of the whole log that stays whole can go express.
+		last.entries.Distant = last.entries.Distant || f.mayGoExpress(r) && f.isCrowded()
+		r.inArchive, r.fromLane = e.usedArchive, true
 		f.deliver(r, last.entries, last.err)
-		r.inArchive = false
+		r.inArchive, r.fromLane = false, false
 	}
 }
 

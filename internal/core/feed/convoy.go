@@ -35,6 +35,8 @@ type convoy struct {
 	loadedAt  time.Duration
 	startedAt time.Duration // When the latest load began.
 	restUntil time.Duration // It follows a choice that found nothing worth reading, or a load that failed.
+	// isStruggling says that it carries readers who were lately live, and read its last stretch at under twice the log's rate.
+	isStruggling bool
 
 	// boarding is the reads that wait for the stretch being read, which is expected to span [from, to). They take no turns
 	// of their own, since one that was away on a long turn would be left behind.
@@ -184,6 +186,8 @@ func (c *convoy) stretchLoaded(s *stretch, err error) {
 		return
 	}
 	c.loadedAt = c.now
+	grownMeanwhile := wire.Index(c.gauge.EntriesPerSecond() * (c.now - c.startedAt).Milliseconds() / 1000)
+	c.isStruggling = !c.pacer.isFarBehind(s.to) && s.to-s.from < 2*grownMeanwhile
 	c.stretches = append(c.stretches, s)
 	if len(c.stretches) > keptStretches {
 		c.stretches = slices.Delete(c.stretches, 0, 1)

@@ -3,7 +3,6 @@ package feed
 import (
 	"testing"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/wire"
@@ -121,11 +120,11 @@ func TestAReplayOfACollectedLogReadsManyPacksAtOnce(t *testing.T) {
 
 func TestAReplayOfACollectedStreamReadsManyBlocksAtOnce(t *testing.T) {
 	const count = 1000
-	bug := knownbug.Expect(t, "H91")
 	view, archive := collectedStream(count)
 	if lookThrough(t, view, archive); archive.calls > count/4 {
-		bug.Errorf("it made %d round trips for %d blocks", archive.calls, count)
+		t.Errorf("it made %d round trips for %d blocks", archive.calls, count)
 	}
+	t.Log(archive.calls, "round trips")
 }
 
 // A job that waits for the archive again and again is taken for an archive that does not answer.

@@ -25,7 +25,11 @@ func followErasures(f *Feed) {
 		return
 	}
 	// Nothing withholds their entries now, and a job that began before their collection may have read some.
-	for _, r := range slices.Concat(f.disk.serving, f.archive.serving) {
+	reading := slices.Concat(f.disk.serving, f.archive.serving)
+	for _, ahead := range f.replays.running { // An express one is in no lane.
+		reading = append(reading, ahead.read)
+	}
+	for _, r := range reading {
 		if r.coldSince < f.state.Cleaning.Erasures.Collected {
 			f.fail(r, &wire.Result{Code: wire.Unavailable, Detail: "an erasure has overtaken this read, so try again"})
 		}

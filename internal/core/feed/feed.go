@@ -269,6 +269,7 @@ func (f *Feed) plan(r *read, chunks int) *pull {
 	} else if r.polled && len(p.trees) == 1 {
 		r.plannedOffset = f.state.Withheld.End(p.streams[0], p.trees[0].End.Offset)
 	}
+	f.narrow(r, p)
 	return p
 }
 
@@ -279,6 +280,10 @@ func (f *Feed) newPull(at cursor, budget int) *pull {
 func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
 	if refused, ok := err.(refusal); ok {
 		f.fail(r, refused.Result)
+		return
+	}
+	if err != nil && f.endNarrowing(r) {
+		f.release(r)
 		return
 	}
 	if errors.Is(err, errGone) && (r.passes(wire.CauseDeleted) || r.goneBefore > 0) && !r.metDeleted {
@@ -300,7 +305,9 @@ func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
 	}
 	caughtUp := entries.Next >= r.plannedEnd
 	r.backlogged, r.metDeleted = !caughtUp, false
-	f.send(r, entries)
+	if f.send(r, entries); !r.closed && !entries.Done() {
+		f.reviseNarrowing(r)
+	}
 	switch {
 	case r.closed:
 	case entries.Done():
@@ -308,7 +315,7 @@ func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
 	case caughtUp && f.withholding.keeps(r):
 	case caughtUp && f.mayLend(r):
 		f.lend(r, entries.Size())
-	case !caughtUp && r.inArchive && f.startReplay(r):
+	case !caughtUp && (r.inArchive || r.fromLane) && f.startReplay(r):
 	default:
 		f.release(r)
 	}
@@ -375,6 +382,7 @@ func (f *Feed) close(r *read) {
 	r.reader.remove(r)
 	f.recount(r.reader)
 	f.unsubscribe(r)
+	f.endNarrowing(r)
 	f.keepTrail(r.reader, &r.trail, nil)
 	f.free(r.reader, r.bytes)
 }

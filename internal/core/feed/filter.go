@@ -11,8 +11,7 @@ import (
 
 // applyFilter takes out of a message the streams that its read does not want.
 //
-// A read of a prefix goes through the whole log, and so costs the replica what a read of that does, less the sending. To merge
-// the indexes of its streams would cost more once there are thousands, and they would have to be found among millions.
+// Unless it has a narrowing, a read of a prefix goes through the whole log, and so costs the replica what a read of that does, less the sending.
 //
 // It reports whether a read of everything has passed some of the audit trail. That is told at once, since it expects no gap at the end.
 func (r *read) applyFilter(entries *wire.Entries) (hasPassedTrail bool) {

@@ -14,6 +14,9 @@ const (
 	farBehind = 5 * time.Second
 	// The few streams that are read ahead from the archive may go archiveSpeedup times as fast, so as to replay at ten times their rate.
 	archiveSpeedup = 4
+	// An express replay may read expressChunks a second, but that is kept between 9/16 and 5/4 of the usual least pace.
+	// So on a calm node it always gains on the log, and gains least where the log is busiest.
+	expressChunks = 400
 )
 
 // pacer makes the reads that are far behind rest between their turns, so that together they keep within what the live log can bear.
@@ -39,15 +42,17 @@ func (p *pacer) charge(r *read, cost int64, spanned wire.Index) {
 		until, spanned = &r.reader.restUntil, 2*spanned
 	}
 	const perSecond = int64(time.Second / time.Microsecond)
-	reads := int64(max(1, p.convoy.readsInLanes()-p.convoy.boarding.reads()))
+	reads := int64(max(1, p.convoy.readsInLanes()-p.convoy.boarding.reads()+p.replays.express))
 	byCost := cost * perSecond / pace.BytesPerSecond * reads
 	level := max(p.gauge.EntriesPerSecond(), 1) * pace.LevelPercent / 100 // At that rate no read rests, whatever it costs.
 	least := level
-	if !r.wholeLog && slices.ContainsFunc(p.replays.running, func(ahead *replay) bool { return ahead.read == r }) {
+	if r.isExpress {
+		least = max(1, min(max(expressChunks*int64(p.config.ChunkBytes)/p.convoy.meanEntryBytes(), level*9/16), level*5/4))
+	} else if !r.wholeLog && slices.ContainsFunc(p.replays.running, func(ahead *replay) bool { return ahead.read == r }) {
 		least *= archiveSpeedup
 	}
 	bySpeed := min(int64(spanned), least) * perSecond / least
-	if p.convoy.isUnderWay() { // That is how a crowd gains on the log. All who go alone meanwhile may cost as much as one more scan.
+	if p.convoy.isUnderWay() && (!r.isExpress || p.convoy.isStruggling) { // That is how a crowd gains on the log. All who go alone meanwhile may cost as much as one more scan.
 		scanRate := level * p.convoy.meanEntryBytes()
 		bySpeed = max(bySpeed, cost*perSecond/scanRate*reads)
 	}

@@ -62,3 +62,17 @@ func TestAPacedCrowdIsNotStarvedAndCatchesUp(t *testing.T) {
 	}
 	c.expectToCatchUp(c.followers)
 }
+
+// The crowd is further on, so no convoy of its own comes back for the reader of everything.
+func TestAReplayOfTheWholeLogKeepsItsPaceBesideACrowd(t *testing.T) {
+	c := newBackfill(t)
+	c.flushTime = 5 * time.Millisecond
+	whole := c.follow(0)
+	for i := range 300 {
+		c.follow(wire.Index(8*c.perSecond+i*10), c.streams[i%len(c.streams)])
+	}
+	if speed := c.speedOf(whole, 2*time.Second); speed < 3 {
+		t.Errorf("it moved at only %.1f times the log's rate", speed)
+	}
+	c.expectToCatchUp(c.followers)
+}

@@ -234,11 +234,11 @@ func (p *pull) hasReadEnough(walker *packs.Walker) bool {
 }
 
 // scoutPacks reads the next directories of the pull's bases together, and keeps the look to those. It leaves errors to the look.
-func (p *pull) scoutPacks(source *tracker, mostEach int) {
+// Unless a forwarder sees to them, that includes the whole log's base for streams that lead there.
+func (p *pull) scoutPacks(source *tracker, mostEach int, isForwarded bool) {
 	const looksAhead = 8
 	from := wire.Index(p.from)
 	var bases []index.Tree
-	isForwarded := false
 	for _, view := range p.views {
 		if view.Base.End.Index > from {
 			bases = append(bases, view.Base)
@@ -276,6 +276,9 @@ func (p *pull) gatherCollected(source index.Source, from wire.Index) (matches []
 		if p.stopsShort && item.First >= p.stop {
 			return false
 		}
+		if !p.filter.Takes(item.Stream) { // So a rare prefix reads only the directories.
+			return true
+		}
 		p.streams = append(p.streams, item.Stream)
 		matches = append(matches, found{item.Pointer, len(matches)})
 		if size += p.cost(matches[len(matches)-1]); p.hasEnough(size, p.budget) {
@@ -302,7 +305,7 @@ func (p *pull) prefetchViews(source *tracker) bool {
 		if p.followsEmptyTurn { // Its streams are rare in these packs, so the budget says nothing.
 			directories = max(directories, lookDirectories)
 		}
-		p.scoutPacks(source, max(directories/len(p.views), 2))
+		p.scoutPacks(source, max(directories/len(p.views), 2), false)
 	}
 	trial, lacking := *p, &wants{tracker: source}
 	trial.workspace, trial.removed, trial.before, trial.rehearsal = workspace{}, nil, nil, &rehearsal{reached: wire.Forever}
@@ -314,9 +317,7 @@ func (p *pull) prefetchViews(source *tracker) bool {
 		p.end = min(p.end, reached)
 		return false
 	}
-	slices.SortFunc(lacking.blocks, func(a, b index.Pointer) int { return cmp.Compare(a.At, b.At) })
-	_, err := source.Fetch(slices.CompactFunc(lacking.blocks, func(a, b index.Pointer) bool { return a.At == b.At }), index.IsBlock)
-	return err == nil && !source.isFull()
+	return lacking.fetchAll() == nil && !source.isFull()
 }
 
 // rehearsal has a look go on with its other streams when one lacks a block.

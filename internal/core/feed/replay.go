@@ -14,8 +14,12 @@ const (
 	// Reads get a replay only while the archive's lane has this few. A crowd does better with turns, and the convoy.
 	// An archive that answers at once leaves little to gain by reading ahead, so there fewer make a crowd.
 	mostReplays, mostNearReplays = 8, 3
+	// Beside those, mostExpress reads of the whole log get one wherever they are. A slot is for a reader with expressCredit chunks to spare.
+	mostExpress, expressCredit = 4, 3
 	// A node's replays have up to aheadWeight chunks fetched or on their way, and each starts with firstWeight. A job takes jobWeight.
 	aheadWeight, firstWeight, jobWeight = 576, 32, 8
+	// Express replays have expressWeight of that. They keep all that they fetch, where a stream's replay frees the gaps.
+	expressWeight = 256
 	// A request to the archive weighs as much as a chunk over this, besides its bytes. So that bound also bounds the requests.
 	requestsPerChunk = 2
 	// A look finds up to lookWeight chunks, or mostLookBatches, and reads one more level of the index for those that follow.
@@ -29,6 +33,9 @@ const (
 // replay reads ahead for a read that is far back in the archive. A turn takes four round trips one after another, and is no
 // larger than its reader's credit, which at 100 ms is far less than the log grows by. So three stages overlap here: a look in
 // the index, jobs that fetch what earlier looks have found, and the sending of that as credit comes.
+//
+// An express replay is of the whole log, and goes on over the disk and beside any crowd. It sends all that it reads, so a convoy could save
+// little on it, and one turn among hundreds would leave it slower than the log. See journal/decisions/reads/express-replays.md.
 //
 // It only saves time. At any trouble it is dropped, and the read takes an ordinary turn, which meets that trouble for itself.
 type replay struct {
@@ -53,6 +60,7 @@ type replay struct {
 	ending     bool         // There will be no more looks.
 	dropped    bool
 	sentAt     time.Duration
+	hungryAt   time.Duration // When its reader last had credit to spare.
 }
 
 // part is one message of a replay.
@@ -66,11 +74,12 @@ type part struct {
 	entries wire.Entries
 }
 
-// replays are counted in the archive's lane, as reads whose turn it is.
+// replays are counted in the archive's lane, as reads whose turn it is, unless they are express.
 type replays struct {
 	running []*replay
 	// held includes the jobs of replays that have been dropped.
-	held int
+	held    int
+	express int
 	// nearUntil is a while after a job in the archive last took no longer than one on a disk would.
 	nearUntil time.Duration
 }
@@ -93,19 +102,41 @@ func (r *replays) isFull(chunkBytes int) bool { return r.held >= aheadWeight*chu
 
 func (f *Feed) hasRoomForReplays() bool { return f.archive.reads() <= f.replays.most(f.now) }
 
-// startReplay reports whether it has taken on a read, whose turn in the archive has just gone well.
+func (f *Feed) hasRoomFor(p *replay) bool { return p.isExpress || f.hasRoomForReplays() }
+
+// mayGoExpress is asked of a read whose turn in a lane has just gone well.
+func (f *Feed) mayGoExpress(r *read) bool {
+	hasSlot := f.replays.express < mostExpress && !f.replays.isFull(f.config.ChunkBytes)
+	return r.wholeLog && r.filter == (wire.Filter{}) && hasSlot && r.origin == wire.FromIndex && f.pacer.isFarBehind(wire.Index(r.from))
+}
+
+// isCrowded reports whether a reader of the whole log would do better with an express replay here than with stripes.
+func (f *Feed) isCrowded() bool {
+	return f.convoy.isUnderWay() || f.convoy.readsInLanes() > 2*wire.MaxStripes
+}
+
+// startReplay reports whether it has taken on a read, whose turn in a lane has just gone well.
 func (f *Feed) startReplay(r *read) bool {
 	chunk := f.config.ChunkBytes
-	others := f.archive.reads() + f.pacer.resting.reads() + f.convoy.boarding.reads()
-	if r.stripe || r.bySegment || r.credit < int64(chunk/4) || r.origin != wire.FromIndex || others >= f.replays.most(f.now) ||
-		f.replays.isFull(chunk) {
+	if r.stripe || r.bySegment || r.credit < int64(chunk/4) || r.origin != wire.FromIndex || f.replays.isFull(chunk) {
 		return false
 	}
+	others := f.archive.reads() + f.pacer.resting.reads() + f.convoy.boarding.reads()
+	isExpress := f.mayGoExpress(r) && r.credit >= int64(expressCredit*chunk) && (r.inArchive || f.isCrowded())
+	switch {
+	case isExpress:
+		f.board.Trace(notice.ExpressReplay)
+		f.replays.express++
+	case !r.inArchive || others >= f.replays.most(f.now):
+		return false
+	default:
+		f.archive.serving = append(f.archive.serving, r)
+	}
 	f.board.Trace(notice.ReadAhead)
-	f.archive.serving = append(f.archive.serving, r)
+	r.isExpress = isExpress
 	f.replays.running = append(f.replays.running, &replay{
 		read: r, window: firstWeight * chunk, next: wire.Index(r.from), blocks: &tracker{old: r.trail},
-		eachWeight: chunk / requestsPerChunk, eachCount: 1, partBytes: int(min(int64(chunk), r.credit/4)), sentAt: f.now,
+		eachWeight: chunk / requestsPerChunk, eachCount: 1, partBytes: int(min(int64(chunk), r.credit/4)), sentAt: f.now, hungryAt: f.now,
 	})
 	return true
 }
@@ -113,15 +144,20 @@ func (f *Feed) startReplay(r *read) bool {
 func (f *Feed) advanceReplays() {
 	patience := 2 * max(f.vigil.patience, f.config.Patience)
 	f.replays.running = slices.DeleteFunc(f.replays.running, func(p *replay) bool {
+		if p.credit >= int64(expressCredit*f.config.ChunkBytes) {
+			p.hungryAt = f.now
+		}
 		f.sendParts(p)
-		p.ending = p.ending || !f.hasRoomForReplays()
-		isDrained := p.started == 0 && (len(p.parts) == 0 && !p.looking || !f.hasRoomForReplays())
+		// A slow reader leaves its slot to one that can use it.
+		hasRoom := f.hasRoomFor(p) && !(p.isExpress && f.replays.express == mostExpress && f.now-p.hungryAt > patience)
+		p.ending = p.ending || !hasRoom
+		isDrained := p.started == 0 && (len(p.parts) == 0 && !p.looking || !hasRoom)
 		isShutOut := p.started == 0 && len(p.parts) > 0 && f.replays.isFull(f.config.ChunkBytes)
 		if p.dropped || p.closed || f.now-p.sentAt > patience || p.ending && isDrained || isShutOut {
 			f.dropReplay(p)
 			return true
 		}
-		if f.hasRoomForReplays() {
+		if hasRoom {
 			f.fetchParts(p)
 		}
 		if !p.ending && !p.looking && p.found < 2*lookWeight*f.config.ChunkBytes && p.batches < 2*mostLookBatches {
@@ -132,7 +168,10 @@ func (f *Feed) advanceReplays() {
 }
 
 func (f *Feed) dropReplay(p *replay) {
-	p.dropped = true
+	if p.dropped = true; p.isExpress {
+		p.isExpress = false
+		f.replays.express--
+	}
 	for _, one := range p.parts[:p.started] {
 		if one.ready {
 			f.replays.held -= one.held
@@ -178,7 +217,7 @@ func (f *Feed) sendParts(p *replay) {
 		if p.awaitsRows = gate.holdsMessage(p.read, &first.entries, func() { p.awaitsRows = false }); p.awaitsRows {
 			return
 		}
-		first.entries.Distant = first.distant
+		first.entries.Distant = first.distant || p.isExpress && f.isCrowded()
 		if head, isCut := first.takeHead(p.credit); isCut {
 			bytes, p.sentAt = bytes+head.Size(), f.now
 			f.send(p.read, head)
@@ -196,7 +235,10 @@ func (f *Feed) sendParts(p *replay) {
 
 func (f *Feed) fetchParts(p *replay) {
 	chunk := f.config.ChunkBytes
-	share := aheadWeight * chunk / max(1, f.archive.reads())
+	share := aheadWeight * chunk / max(1, f.archive.reads()+f.replays.express)
+	if p.isExpress {
+		share = min(share, expressWeight*chunk/f.replays.express)
+	}
 	for p.started < len(p.parts) && p.held < min(p.window, share) && !f.replays.isFull(chunk) {
 		from, weight := p.started, 0
 		for ; p.started < len(p.parts) && weight < jobWeight*chunk && p.parts[p.started].pull == p.parts[from].pull; p.started++ {
@@ -246,7 +288,7 @@ func (f *Feed) startParts(p *replay, parts []*part, weight int) {
 			f.replays.held -= weight
 			return
 		}
-		if p.credit > 0 && !p.parts[0].ready {
+		if p.credit > 0 && !p.parts[0].ready && (!p.isExpress || usedArchive && f.isDistant(began)) {
 			p.window = min(p.window+weight*4, aheadWeight*f.config.ChunkBytes)
 		}
 		for i, one := range parts {
@@ -257,7 +299,7 @@ func (f *Feed) startParts(p *replay, parts []*part, weight int) {
 			}
 			p.held, f.replays.held = p.held-one.weight+one.held, f.replays.held-one.weight+one.held
 		}
-		p.ending = p.ending || !usedArchive
+		p.ending = p.ending || !usedArchive && !p.isExpress
 	})
 }
 
@@ -276,6 +318,9 @@ func (f *Feed) lookAhead(p *replay) {
 	search.leastCost = search.budget / batches
 	pace := batches * p.eachCount
 	end, archivedEnd, source := search.end, f.state.Archived.Start(), p.blocks
+	if p.isExpress {
+		archivedEnd = f.state.LogID.End
+	}
 	var parts []*part
 	var isDescending bool
 	p.looking = true
@@ -320,17 +365,30 @@ func (p *pull) scout(source *tracker, entries int) (isDescending bool) {
 	source.forgetBefore(from)
 	ahead := index.Prefetch{Memo: source, From: from, Until: p.until, Floor: p.floor, Pace: wire.Offset(entries / max(1, len(p.trees)))}
 	var trees []index.Tree // Those that no base stands in for.
+	var forwarding *forwarder
 	for i := range p.trees {
-		if len(p.views) == 0 || max(p.views[i].Base.End.Index, p.views[i].Whole.End.Index) <= from {
-			trees = append(trees, p.trees[i])
+		if len(p.views) > 0 && p.views[i].Base.End.Index > from {
+			continue
+		}
+		if trees = append(trees, p.trees[i]); len(p.views) > 0 && p.views[i].Whole.End.Index > from {
+			forwarding = &forwarder{tracker: source, whole: p.views[i].Whole, moved: p.views[i].Moved}
+			ahead.Floor = min(ahead.Floor, p.views[i].Floor)
 		}
 	}
-	if !source.isFull() {
-		hasRead, err := ahead.Step(trees)
-		isDescending = hasRead && err == nil
-		p.scoutPacks(source, index.PrefetchBlocks)
+	var covered wire.Index
+	if forwarding != nil {
+		covered, isDescending = forwarding.step(ahead, trees)
+	} else {
+		if !source.isFull() {
+			hasRead, err := ahead.Step(trees)
+			isDescending = hasRead && err == nil
+		}
+		covered = ahead.Covered(trees)
 	}
-	if covered := ahead.Covered(trees); covered > from {
+	if !source.isFull() {
+		p.scoutPacks(source, index.PrefetchBlocks, true)
+	}
+	if covered > from {
 		p.end, isDescending = min(p.end, covered), false
 	}
 	lastTrip := source.roundTrips + lookTrips

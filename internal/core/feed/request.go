@@ -110,6 +110,7 @@ type read struct {
 	endAtStart   wire.Index    // The log's.
 	isBefore1970 bool          // It is from such a time, before which the indexes tell no times apart.
 	inquiry      *inquiry
+	narrowing    narrowing
 	acquittal    acquittal // Of its last inquiry.
 	metDeleted   bool      // Its next pull must go by views, which can pass over what the operator's rule has deleted.
 	polled       bool
@@ -136,6 +137,8 @@ type read struct {
 	stride       int  // How often its turns in the archive have doubled.
 	archiveTurns int  // How many of those have ended.
 	inArchive    bool // The message that is being sent came from there.
+	fromLane     bool // It came from there or from the disk.
+	isExpress    bool // See replay.
 	bySegment    bool // It has met a lost segment, so each turn keeps to one, and gives all that comes before the loss.
 }
 
@@ -226,6 +229,7 @@ func (f *Feed) begin(r *read) {
 	}
 	r.goneBefore = r.goneAtOutset(f.state)
 	f.convoy.expectUsage(r)
+	f.reviseNarrowing(r)
 	f.release(r)
 }
 

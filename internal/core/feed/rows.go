@@ -78,6 +78,9 @@ func (g rowGate) unknownToPlan(r *read) (unknown []string) {
 	if r.inquiry != nil {
 		return r.inquiry.unknown()
 	}
+	if r.isNarrowed() {
+		return slices.DeleteFunc(slices.Clone(r.narrowing.streams), g.state.Knows)
+	}
 	if slices.ContainsFunc(r.active, func(s *subscription) bool { return s.addressing == wire.AsTopic }) {
 		return g.unknownOfAll(r) // A new partition makes them all active.
 	}

@@ -26,7 +26,7 @@ func (s *stretch) covers(r *read) bool { return r.standsIn(s.from, s.to) }
 
 // confine makes a pull use the stretch's index, and stop at its end.
 func (s *stretch) confine(p *pull) {
-	p.end = s.to
+	p.end = min(p.end, s.to)
 	p.starts = nil
 	for i, stream := range p.streams {
 		p.trees[i] = index.Tree{}

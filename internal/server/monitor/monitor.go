@@ -62,7 +62,7 @@ func New() *Monitor {
 		}),
 	}
 	// A counter that first appears at 1 shows no increase, and an alert on it would miss the only time that it matters.
-	for _, name := range slices.Concat(notice.All(), notice.OfCleaner(), notice.OfUsers(), notice.Alarms()) {
+	for _, name := range slices.Concat(notice.All(), notice.OfCleaner(), notice.OfUsers(), notice.OfReads(), notice.Alarms()) {
 		m.notices.WithLabelValues(string(name))
 	}
 	m.registry.MustRegister(m.notices, m.requests, m.logWrites,

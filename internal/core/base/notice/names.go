@@ -102,6 +102,8 @@ const (
 	ReadFromDisk          Name = "read.from-disk"
 	ArchivePurged         Name = "archive.purged"
 	ReadAhead             Name = "read.ahead"
+	PrefixNarrowed        Name = "read.prefix-narrowed"
+	ExpressReplay         Name = "read.express"
 	ReplayRested          Name = "replay.rested"
 	ReadFromArchive       Name = "read.from-archive"
 
@@ -132,6 +134,9 @@ func OfCleaner() []Name {
 
 // OfUsers lists those that only a cluster with users reaches.
 func OfUsers() []Name { return []Name{Audited} }
+
+// OfReads lists those that only some kinds of reader reach.
+func OfReads() []Name { return []Name{ExpressReplay, PrefixNarrowed} }
 
 // All lists every other name.
 func All() []Name {

@@ -137,7 +137,7 @@ func (t *traversal) forward(p index.Pointer, after index.Place) (block index.Poi
 	finder.Base = t.Whole
 	defer func() { t.Directories, finder.read = t.Directories+finder.read, 0 }()
 	if p.LeadsToBlock() {
-		if block, err = finder.block(t.Source, p); errors.Is(err, ErrNotCollected) {
+		if block, err = finder.Block(t.Source, p); errors.Is(err, ErrNotCollected) {
 			err = &index.LostBlock{Stream: t.Stream, Block: p, After: after, Cause: err}
 		}
 		return block, err == nil, err
@@ -208,7 +208,8 @@ func (f *Finder) At(source index.Source, at wire.Index) (Item, error) {
 	return f.items[i], nil
 }
 
-func (f *Finder) block(source index.Source, old index.Pointer) (index.Pointer, error) {
+// Block finds the copy of a block of a stream's index.
+func (f *Finder) Block(source index.Source, old index.Pointer) (index.Pointer, error) {
 	items, err := f.load(source, func(end index.Place) bool { return end.Offset >= wire.Offset(old.At) })
 	for _, item := range items {
 		if item.IsBlock() && item.Was == old.At {
