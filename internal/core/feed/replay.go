@@ -104,10 +104,21 @@ func (f *Feed) hasRoomForReplays() bool { return f.archive.reads() <= f.replays.
 
 func (f *Feed) hasRoomFor(p *replay) bool { return p.isExpress || f.hasRoomForReplays() }
 
-// mayGoExpress is asked of a read whose turn in a lane has just gone well.
 func (f *Feed) mayGoExpress(r *read) bool {
 	hasSlot := f.replays.express < mostExpress && !f.replays.isFull(f.config.ChunkBytes)
 	return r.wholeLog && r.filter == (wire.Filter{}) && hasSlot && r.origin == wire.FromIndex && f.pacer.isFarBehind(wire.Index(r.from))
+}
+
+func (f *Feed) isHungry(r *read) bool { return r.credit >= int64(expressCredit*f.config.ChunkBytes) }
+
+// goExpress reports whether it has given the read a slot.
+func (f *Feed) goExpress(r *read) bool {
+	if r.isExpress = f.isHungry(r) && f.mayGoExpress(r); r.isExpress {
+		f.board.Trace(notice.ExpressReplay)
+		f.replays.express++
+		f.archive.serving = slices.DeleteFunc(f.archive.serving, func(other *read) bool { return other == r })
+	}
+	return r.isExpress
 }
 
 // isCrowded reports whether a reader of the whole log would do better with an express replay here than with stripes.
@@ -122,18 +133,13 @@ func (f *Feed) startReplay(r *read) bool {
 		return false
 	}
 	others := f.archive.reads() + f.pacer.resting.reads() + f.convoy.boarding.reads()
-	isExpress := f.mayGoExpress(r) && r.credit >= int64(expressCredit*chunk) && (r.inArchive || f.isCrowded())
-	switch {
-	case isExpress:
-		f.board.Trace(notice.ExpressReplay)
-		f.replays.express++
-	case !r.inArchive || others >= f.replays.most(f.now):
-		return false
-	default:
+	if isExpress := (r.inArchive || f.isCrowded()) && f.goExpress(r); !isExpress {
+		if !r.inArchive || others >= f.replays.most(f.now) {
+			return false
+		}
 		f.archive.serving = append(f.archive.serving, r)
 	}
 	f.board.Trace(notice.ReadAhead)
-	r.isExpress = isExpress
 	f.replays.running = append(f.replays.running, &replay{
 		read: r, window: firstWeight * chunk, next: wire.Index(r.from), blocks: &tracker{old: r.trail},
 		eachWeight: chunk / requestsPerChunk, eachCount: 1, partBytes: int(min(int64(chunk), r.credit/4)), sentAt: f.now, hungryAt: f.now,
@@ -144,8 +150,11 @@ func (f *Feed) startReplay(r *read) bool {
 func (f *Feed) advanceReplays() {
 	patience := 2 * max(f.vigil.patience, f.config.Patience)
 	f.replays.running = slices.DeleteFunc(f.replays.running, func(p *replay) bool {
-		if p.credit >= int64(expressCredit*f.config.ChunkBytes) {
+		if f.isHungry(p.read) {
 			p.hungryAt = f.now
+		}
+		if !p.isExpress && !p.ending {
+			f.goExpress(p.read)
 		}
 		f.sendParts(p)
 		// A slow reader leaves its slot to one that can use it.
