@@ -42,8 +42,6 @@ Counters on each node showed it.
 Four times the log is too near the 3.9 that is needed, and going slower did not lower the p99: it only made the rise last longer. At Harrowgate's load the replay went at 2.5 times, and the median second's p99 rose from 15 to 24.
 So the second attempt gives an express replay a fixed 400 MiB/s, within 2.25 to 5 times the log's rate. That is 4.5 times in the first workload, and 2.3 in Harrowgate. It also bounds their read-ahead at 256 MiB, since a node with three had peaked at 1,234 MiB.
 
-SECOND
-
 ## What went wrong on the way
 
 **At first any reader of everything went express.** Two tests with a disk of 2.5 times the log's rate failed: the replay took the disk from a crowd that had just left the cache, and readers that stood together no longer shared a scan.
