@@ -52,7 +52,7 @@ That cut every bundle at every connection, and each piece is decided, logged and
 | before | 16 | 12.9 to 13.4 |
 | now | 1 | 3.6 |
 
-The queue had been 16% of a flooded leader's turn. The cost is that the first append of such a burst waits with the rest.
+The queue had been 16% of a flooded leader's turn. What that gains in a flood of 32 cores was not measured. The cost is that the first append of such a burst waits with the rest.
 
 ## What is left
 

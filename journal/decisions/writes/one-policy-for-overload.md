@@ -1,6 +1,7 @@
 # One policy for overload
 
 **Current.** Package `strain` serves liveness, commits, live readers and the background in that order, by one measure. Needless elections are gone in the model's tests, and none was seen in floods of real processes. Long stalls of every replica still cause some. The targets for a flood's rate and its light writers are **not met** there.
+Later entries are on [stalls](../consensus/stalls-that-all-share.md), [slow syncs](slow-syncs-cost-time.md) and [floods](floods-and-starved-machines.md).
 
 2027-01-10.
 

@@ -22,6 +22,17 @@ The model, with Harrowgate's bytes in a quarter as many appends. These are singl
 
 **A wrong guess:** that the clients' windows would be next. The leader's queue never emptied.
 
+## On real processes
+
+Five replicas and 100 writers shared four cores of a crowded machine, on tmpfs. They offered 10,000 appends of 6 KB a second, and syncs took 300 ms for 6 s. These are three alternate runs of each, all audited, with no election and no floor.
+
+| | saved a second meanwhile | append p99 of the run |
+| --- | --- | --- |
+| without the widening | 3,500 to 4,500 | 5.5 to 8.2 s |
+| with it | 9,300 to 9,500 | 0.69 to 0.90 s |
+
+That is a third of Harrowgate's bytes. The whole of it has been run only in the model, where it fills the 64 MiB.
+
 ## Why only while syncs are slow
 
 A follower that is slow by itself keeps its window's frames in the leader's memory, so a window of 64 MiB for all would quadruple H65. And an overloaded disk's syncs are slow too. There the flow window still decides, as [before](one-policy-for-overload.md).
