@@ -110,7 +110,7 @@ The health checks still take a disk's time to be a flush and a seal, since votes
 | Planted bugs | The simulator catches eleven new ones, each within a few seeds. |
 | The rounds of power loss on real processes | They hold, with a new one in which the last entry has no anchor. |
 | An independent test on real processes | It broke the first version (below). Its eight cases pass now, and [37 rounds under load](../../reviews/one-sync-commits-under-test.md) lost nothing. It left N70 and N71. |
-| Fresh seeds | 19,200 on the first version, 11,900 with single floor records, and 8,500 on the code as it is. Most were with mistakes or the default mix. |
+| Fresh seeds | 19,200 on the first version, 11,900 with single floor records, and 8,500 with two. Most were with mistakes or the default mix. [8,251 more](../../bugs/testing/seeds-11-after-the-floor-records.md) ran with N70's fix. |
 
 The share of runs with an excused loss did not move: 36 of 1,500 with mistakes, against 35 for the same seeds before. These seeds failed, and none by this rule. Their numbers mean nothing once the plans change. The stale reads are [revert-1](../../bugs/recovery/revert-1-stale-reads.md), and the files of rows [revert-2](../../bugs/testing/revert-2-rows-on-a-replaced-disk.md).
 
