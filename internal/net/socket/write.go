@@ -18,25 +18,32 @@ const (
 	lingerFor = time.Second
 )
 
-// Buffers are borrowed for the length of one Write, so an idle connection has none.
-var writeBuffers, bulkBuffers = sync.Pool{New: newBuffer}, sync.Pool{New: newBuffer}
+// encoder is borrowed for the length of one Write, so an idle connection has none, and a write makes no garbage.
+type encoder struct {
+	coder wire.Coder
+	bytes []byte
+}
 
-func newBuffer() any { return new([]byte) }
+var encoders, bulkEncoders = sync.Pool{New: newEncoder}, sync.Pool{New: newEncoder}
+
+func newEncoder() any { return new(encoder) }
+
+func (e *encoder) add(message wire.Message) { e.bytes = e.coder.Encode(e.bytes, message) }
 
 // Write encodes the messages and sends them in few system calls.
 func Write[M wire.Message](destination io.Writer, messages ...M) error {
-	buffer := writeBuffers.Get().(*[]byte)
-	defer writeBuffers.Put(buffer)
-	*buffer = (*buffer)[:0]
+	e := encoders.Get().(*encoder)
+	defer encoders.Put(e)
+	e.bytes = e.bytes[:0]
 	for i, message := range messages {
-		*buffer = wire.Encode(*buffer, message)
-		if len(*buffer) < writeBytes && i < len(messages)-1 {
+		e.add(message)
+		if len(e.bytes) < writeBytes && i < len(messages)-1 {
 			continue
 		}
-		if _, err := destination.Write(*buffer); err != nil {
+		if _, err := destination.Write(e.bytes); err != nil {
 			return err
 		}
-		*buffer = (*buffer)[:0]
+		e.bytes = e.bytes[:0]
 	}
 	return nil
 }
@@ -44,19 +51,18 @@ func Write[M wire.Message](destination io.Writer, messages ...M) error {
 // WriteAtOnce encodes all of the messages and clears them before it writes, so that a write which blocks holds on to
 // nothing that they point to. Bytes is about their size. Large buffers are kept apart, or each would be grown afresh.
 func WriteAtOnce(destination net.Conn, messages []wire.Message, bytes int) error {
-	pool := &writeBuffers
+	pool := &encoders
 	if bytes > writeBytes {
-		pool = &bulkBuffers
+		pool = &bulkEncoders
 	}
-	buffer := pool.Get().(*[]byte)
-	defer pool.Put(buffer)
-	*buffer = slices.Grow((*buffer)[:0], bytes+bytes/8)
-	var coder wire.Coder
+	e := pool.Get().(*encoder)
+	defer pool.Put(e)
+	e.bytes = slices.Grow(e.bytes[:0], bytes+bytes/8)
 	for _, message := range messages {
-		*buffer = coder.Encode(*buffer, message)
+		e.add(message)
 	}
 	clear(messages)
-	return WriteCorked(destination, *buffer)
+	return WriteCorked(destination, e.bytes)
 }
 
 // Complaint is what to tell the sender about a Reader's error, or nil if it is the connection that failed.
