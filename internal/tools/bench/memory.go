@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"tideline/internal/server/heap"
 	"tideline/internal/tools/bench/workload"
 )
 
@@ -58,6 +59,8 @@ func (r *run) setMemoryAside(ctx context.Context) (release func()) {
 	growth += r.backlogBytes()
 	// A collection begins when the heap is about three quarters full.
 	ready := min((room+growth)*4/3, mostTouchedBytes, max(room, availableMemory()/8))
+	// Each of thousands of clients is cold by its next message, and to find a small page then costs as much as to read it.
+	heap.PreferHugePages(int(ready))
 	touched := touch(ready)
 	return func() {
 		clear(touched)
