@@ -24,7 +24,23 @@ func Direct(connection net.Conn) net.Conn {
 
 type direct struct {
 	*net.TCPConn
-	raw syscall.RawConn
+	raw    syscall.RawConn
+	hushed bool // Only whoever reads may use it.
+}
+
+func (d *direct) isHushed() bool { return d.hushed }
+
+// hush raises the socket's low-water mark. That holds back epoll, and not a read that never waits.
+func (d *direct) hush(on bool) {
+	const hushedBytes = 16 << 10
+	leastBytes := 1
+	if d.hushed = on; on {
+		leastBytes = hushedBytes
+	}
+	// It fails only on a closed connection, which the next read reports.
+	_ = d.raw.Control(func(descriptor uintptr) {
+		_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, leastBytes)
+	})
 }
 
 // Read implements net.Conn.
@@ -36,7 +52,7 @@ func (d *direct) Read(buffer []byte) (int, error) {
 	var readErr error
 	waitErr := d.raw.Read(func(descriptor uintptr) (done bool) {
 		count, readErr = receive(int(descriptor), buffer)
-		return !errors.Is(readErr, ErrWouldBlock)
+		return d.hushed || !errors.Is(readErr, ErrWouldBlock)
 	})
 	switch {
 	case waitErr != nil:

@@ -4,7 +4,8 @@
 // costs several times more than the message. So a connection's goroutines can lend their work to a poller, which does
 // it for many connections in one round, and sleeps between rounds instead of being woken.
 //
-// [Direct] and [Alarm] save wake-ups too, for the few connections and the timer of a process that is mostly quiet.
+// [Direct] and [Alarm] save wake-ups too, for the few connections and the timer of a process that is mostly quiet, and
+// a [Collector] those of a busy one.
 //
 // This only saves time. A [Conn] is an ordinary net.Conn, TLS can run over it, and whatever may block is still done by
 // its goroutines. Code that uses [LendReads] and [Duty] works unchanged on any other connection, and on other systems.
@@ -28,18 +29,24 @@ func (wouldBlock) Error() string   { return "nothing more has arrived" }
 func (wouldBlock) Timeout() bool   { return false }
 func (wouldBlock) Temporary() bool { return true }
 
-// beneath finds the Conn under wrappers that offer NetConn, as tls.Conn does. It is nil if there is none.
-func beneath(connection net.Conn) *Conn {
+// layerOf finds a kind of connection under wrappers that offer NetConn, as tls.Conn does.
+func layerOf[C net.Conn](connection net.Conn) (layer C, found bool) {
 	for {
-		switch layer := connection.(type) {
-		case *Conn:
-			return layer
-		case interface{ NetConn() net.Conn }:
-			connection = layer.NetConn()
-		default:
-			return nil
+		if layer, found = connection.(C); found {
+			return layer, true
 		}
+		wrapper, wraps := connection.(interface{ NetConn() net.Conn })
+		if !wraps {
+			return layer, false
+		}
+		connection = wrapper.NetConn()
 	}
+}
+
+// beneath is nil for a connection that has no poller.
+func beneath(connection net.Conn) *Conn {
+	c, _ := layerOf[*Conn](connection)
+	return c
 }
 
 // LendReads has a poller call step whenever the connection may have something to read, and returns once step reports

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 
+	"tideline/internal/net/poll"
 	"tideline/internal/net/socket"
 )
 
@@ -71,6 +72,12 @@ type connection struct {
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {
+	if poll.IsCollected(c.Conn) { // To wait here would freeze the replica, and not isolate it.
+		if _, healed := c.injector.current(); healed != nil {
+			return 0, poll.ErrWouldBlock
+		}
+		return c.Conn.Read(buffer)
+	}
 	count, err := c.Conn.Read(buffer)
 	if !c.injector.pass(c.closed) {
 		return 0, net.ErrClosed

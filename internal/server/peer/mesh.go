@@ -17,6 +17,7 @@ import (
 
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
+	"tideline/internal/net/poll"
 	"tideline/internal/net/queue"
 	"tideline/internal/net/socket"
 	"tideline/internal/server/security"
@@ -50,6 +51,9 @@ type Options struct {
 // Mesh is one replica's connections to all the others.
 type Mesh struct {
 	Options
+	// Collector reads the other replicas' control lanes while it is open, and puts their envelopes in Urgent.
+	Collector poll.Collector
+
 	ctx     context.Context
 	routes  map[wire.NodeID]*route // Only Enqueue uses it.
 	sweptAt time.Time

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"tideline/internal/core/raft/health"
-	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
 	"tideline/internal/net/gate"
 	"tideline/internal/net/socket"
@@ -57,61 +55,8 @@ func (m *Mesh) receive(connection net.Conn) *wire.Result {
 	} else {
 		defer m.forgetCaller(hello.From)
 	}
-
-	inbox := m.Data
-	if hello.Lane == wire.ControlLane {
-		inbox = m.Urgent
-	}
-	vouched := m.vouchedBy(hello.From)
-	var batch []wire.Message
-	var events []replica.Event
-	for err == nil {
-		source.report = nil
-		length, lengthErr := reader.Length()
-		if lengthErr != nil {
-			return socket.Complaint(lengthErr)
-		}
-		if length > longMessageBytes {
-			source.watch(length, func(part health.Arrival) {
-				m.Urgent.OfferQuietly(replica.PartArrived{From: hello.From, Arrival: part})
-			})
-		}
-		batch, err = reader.Batch(batch)
-		if len(batch) > 0 && m.IsRemoved(hello.From) {
-			return m.turnAwayRemoved(hello.From, batch[0])
-		}
-		bytes := 0
-		for _, message := range batch {
-			if voucher, ok := message.(*wire.Voucher); ok && vouched != nil {
-				vouched.Add(voucher)
-				continue
-			}
-			envelope, ok := message.(*wire.Envelope)
-			if !ok || envelope.From != hello.From || envelope.To != m.Node {
-				return refuse(wire.Invalid, "only envelopes from replica %d to replica %d belong here", hello.From, m.Node)
-			}
-			precheck(envelope)
-			if vouched != nil {
-				judgeRelayed(envelope, vouched)
-			}
-			bytes += envelope.EstimateSize()
-			events = append(events, replica.FromPeer{Envelope: envelope})
-		}
-		inbox.PutAndCall(m.Arrived, bytes, events...)
-		clear(batch)
-		clear(events)
-		events = events[:0]
-	}
-	return socket.Complaint(err)
-}
-
-// turnAwayRemoved passes on nothing of a removed replica's message but which run sent it, so that the run is told to stop.
-func (m *Mesh) turnAwayRemoved(from wire.NodeID, message wire.Message) *wire.Result {
-	if envelope, ok := message.(*wire.Envelope); ok {
-		bare := &wire.Envelope{From: from, FromIncarnation: envelope.FromIncarnation, To: m.Node, Body: new(wire.PeerStatus)}
-		m.Urgent.PutAndCall(m.Arrived, bare.EstimateSize(), replica.FromPeer{Envelope: bare})
-	}
-	return refuse(wire.Denied, "replica %d was removed from the cluster", from)
+	in := &intake{mesh: m, hello: hello, source: source, reader: reader, vouched: m.vouchedBy(hello.From)}
+	return in.run(connection)
 }
 
 func readHello(reader *socket.Reader) (*wire.PeerHello, error) {
@@ -169,14 +114,4 @@ func (m *Mesh) vet(hello *wire.PeerHello) *wire.Result {
 
 func refuse(code wire.Code, format string, arguments ...any) *wire.Result {
 	return &wire.Result{Code: code, Detail: fmt.Sprintf(format, arguments...)}
-}
-
-// precheck spares the replica's goroutine from reading every byte of a bundle.
-func precheck(envelope *wire.Envelope) {
-	switch body := envelope.Body.(type) {
-	case *wire.Forward:
-		body.Open(envelope.From)
-	case *wire.BundleCopy:
-		body.ID()
-	}
 }
