@@ -23,11 +23,10 @@ func startCollectedPair(t *testing.T) *collectedPair {
 	p.to.Arrived = func() { p.woken.Add(1) }
 	p.to.Collector.SetOpen(true)
 	t.Cleanup(func() { p.to.Collector.SetOpen(false) })
-	reach(t, p.from, p.to, 0, new(wire.PeerStatus))
-	for woken := int64(-1); woken != p.woken.Load(); {
-		woken = p.woken.Load()
-		p.send(new(wire.PeerStatus))
-		p.expect(t, p.term, p.to.Collector.Collect)
+	p.send(new(wire.PeerStatus))
+	p.expect(t, p.term, p.to.Collector.Collect)
+	if woken := p.woken.Load(); woken != 0 {
+		t.Fatalf("the lane's goroutine brought envelopes %d times", woken)
 	}
 	return p
 }
