@@ -138,3 +138,27 @@ func TestAVoterThatDoesNotCountCompletesNoWrittenCommit(t *testing.T) {
 		t.Errorf("%s\n5 has written to %v, and %d frames have committed", &c.output, fifth.disk.Written(), len(c.committed)-before)
 	}
 }
+
+func TestOnlyTheDurabilityOfCommittedFramesWaitsForTheNextAcknowledgement(t *testing.T) {
+	for _, isCommitted := range []bool{true, false} {
+		spread := []int{wroteIt, wroteIt, wroteIt}
+		if !isCommitted {
+			spread[2] = lacksIt
+		}
+		c, _ := spreadAFrame(t, spread)
+		leader, follower := c.machines[0].role.(*leader), c.machines[1]
+		first := follower.disk.written
+		follower.disk.stalled = true
+		c.run("propose 1")
+		follower.disk.durable = first
+		c.run("wait 1ms")
+		if isTold := leader.progressOf(follower.id).match == first; isTold == isCommitted {
+			t.Errorf("while the next frame is being written, it is %t that the leader hears of one that is committed: %t", isTold, isCommitted)
+		}
+		follower.disk.stalled = false
+		c.run("wait 1ms")
+		if match := leader.progressOf(follower.id).match; match != first {
+			t.Errorf("once that has been written the leader knows of %v, want %v", match, first)
+		}
+	}
+}
