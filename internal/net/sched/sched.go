@@ -22,15 +22,25 @@ var isPrompt atomic.Bool
 // the rest of the package does nothing.
 func BePrompt() { isPrompt.Store(makeAllPrompt()) }
 
-// Patiently does some work that no append is waiting for.
+// Patiently does some work that no append is waiting for, and leaves half of a large machine's cores to others.
 func Patiently(work func()) {
 	if isPrompt.Load() {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		setThread(0, true)
 		defer setThread(0, false)
+		defer leaveHalfOfTheCores()()
 	}
 	work()
+}
+
+// Go starts a goroutine that is as patient as its caller.
+func Go(work func()) {
+	if isPrompt.Load() && threadIsPatient() {
+		go Patiently(work)
+	} else {
+		go work()
+	}
 }
 
 // Precedence gives one goroutine most of any core that it shares. It is for a stage that has one thread, whose fair half of a

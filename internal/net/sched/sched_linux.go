@@ -35,6 +35,11 @@ func setThread(id int, patient bool) {
 	_ = unix.SchedSetAttr(id, settings, 0)
 }
 
+func threadIsPatient() bool {
+	settings, err := unix.SchedGetAttr(0, 0)
+	return err == nil && settings.Policy == unix.SCHED_BATCH
+}
+
 // addNice changes the calling thread, and reports whether it could.
 func addNice(steps int32) bool {
 	settings, err := unix.SchedGetAttr(0, 0)
@@ -47,14 +52,16 @@ func addNice(steps int32) bool {
 }
 
 // leaveHalfOfTheCores confines the calling thread. Every process chooses alike, so an append's threads find the other half quiet.
-func leaveHalfOfTheCores() {
+func leaveHalfOfTheCores() (undo func()) {
 	const manyCores = 16
 	var allowed unix.CPUSet
 	if unix.SchedGetaffinity(0, &allowed) != nil || allowed.Count() < manyCores {
-		return
+		return func() {}
 	}
+	before := allowed
 	for core, kept := 0, allowed.Count()/2; allowed.Count() > kept; core++ {
 		allowed.Clear(core)
 	}
 	_ = unix.SchedSetaffinity(0, &allowed)
+	return func() { _ = unix.SchedSetaffinity(0, &before) }
 }

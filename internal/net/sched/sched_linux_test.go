@@ -20,6 +20,8 @@ func TestOnlyThePatientGoroutineIsPatientAndOnlyMeanwhile(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	usual := settings()
+	var coresBefore, coresAfter unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &coresBefore)
 	wanted := usual.Policy // An operator's choice stands.
 	if usual.Policy == unix.SCHED_NORMAL {
 		wanted = unix.SCHED_BATCH
@@ -30,6 +32,10 @@ func TestOnlyThePatientGoroutineIsPatientAndOnlyMeanwhile(t *testing.T) {
 			t.Errorf("patient work has %+v", own)
 		}
 		others := make(chan uint32)
+		Go(func() { others <- settings().Policy })
+		if policy := <-others; policy != wanted {
+			t.Errorf("a goroutine that it started with Go has policy %d", policy)
+		}
 		for range 50 {
 			go func() {
 				runtime.LockOSThread() // The thread ends with the goroutine, so most are new.
@@ -40,6 +46,9 @@ func TestOnlyThePatientGoroutineIsPatientAndOnlyMeanwhile(t *testing.T) {
 			}
 		}
 	})
+	if err := unix.SchedGetaffinity(0, &coresAfter); err != nil || coresAfter != coresBefore {
+		t.Errorf("the thread is left with %d of %d cores: %v", coresAfter.Count(), coresBefore.Count(), err)
+	}
 	var precedence Precedence
 	precedence.Set(true)
 	if raised := settings().Nice < usual.Nice; raised != precedence.granted {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tideline/internal/core/storage/store"
+	"tideline/internal/net/sched"
 )
 
 // maxCalls bounds the threads that a hung file system can hold.
@@ -66,12 +67,12 @@ func awaitUntil[T any](i impatient, timeout <-chan time.Time, limit time.Duratio
 	case i.calls <- struct{}{}:
 		var result T
 		done := make(chan error, 1)
-		go func() {
+		sched.Go(func() {
 			var err error
 			result, err = call()
 			<-i.calls
 			done <- err
-		}()
+		})
 		select {
 		case err := <-done:
 			return result, err
