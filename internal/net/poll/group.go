@@ -20,6 +20,9 @@ type Group struct {
 // otherThreads are enough for all else that a replica does.
 const otherThreads = 8
 
+// HasSpareProcessors reports whether enough are left when every loop of a replica keeps one.
+var HasSpareProcessors = sync.OnceValue(func() bool { return runtime.GOMAXPROCS(0) >= 2*otherThreads })
+
 // NewGroup makes a group with as many pollers as suit this machine, up to a limit.
 func NewGroup(most int) *Group {
 	return &Group{most: min(most, max(1, runtime.GOMAXPROCS(0)*3/8, runtime.GOMAXPROCS(0)-otherThreads))}

@@ -1,8 +1,6 @@
 package poll
 
 import (
-	"runtime"
-	"sync"
 	"time"
 	"unsafe"
 
@@ -21,13 +19,10 @@ func Nap(length time.Duration) {
 // longestDoze is as long as Go lets a goroutine run anyway.
 const longestDoze = 10 * time.Millisecond
 
-// hasSpareProcessors reports whether enough are left when every loop of a replica keeps one.
-var hasSpareProcessors = sync.OnceValue(func() bool { return runtime.GOMAXPROCS(0) >= 2*otherThreads })
-
 // Doze is Nap for one of the few loops that are always busy. It keeps Go's processor, if there are some to spare. Otherwise the
 // runtime's monitor takes that away every 10 ms, and each time then wakes fifty times more to look for others.
 func Doze(length time.Duration) {
-	if length <= 0 || !hasSpareProcessors() {
+	if length <= 0 || !HasSpareProcessors() {
 		Nap(length)
 		return
 	}
@@ -38,7 +33,7 @@ func Doze(length time.Duration) {
 // dozeOn is Doze, but ends when one of the descriptors is ready.
 func dozeOn(watched []unix.PollFd, length time.Duration) {
 	span := unix.NsecToTimespec(int64(min(length, longestDoze)))
-	if !hasSpareProcessors() {
+	if !HasSpareProcessors() {
 		_, _ = unix.Ppoll(watched, &span, nil)
 		return
 	}

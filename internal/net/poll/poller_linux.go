@@ -237,7 +237,7 @@ func (p *poller) await(isBusy bool) int {
 
 // takeEvents is epoll_wait, which fails only when a signal interrupts it. A busy poller keeps its processor meanwhile, as in Doze.
 func (p *poller) takeEvents(timeoutMillis int, isBusy bool) int {
-	if timeoutMillis != 0 && !(isBusy && hasSpareProcessors()) {
+	if timeoutMillis != 0 && !(isBusy && HasSpareProcessors()) {
 		count, _ := unix.EpollWait(p.epoll, p.events[:], timeoutMillis)
 		return max(count, 0)
 	}

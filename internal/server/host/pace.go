@@ -5,6 +5,8 @@ import (
 
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
+	"tideline/internal/net/poll"
+	"tideline/internal/net/stage"
 )
 
 // A turn costs some 50 µs however little it has to do, mostly in fetching the replica from whichever core ran the last one. So
@@ -16,6 +18,17 @@ const (
 	heavySpacing = 25 * time.Microsecond
 	loadWindow   = 10 * time.Millisecond
 )
+
+// restAfterTurn keeps the core on a large machine. A thread that sleeps for so short a time waits about as long again to get one
+// back. That takes 0.4 ms from an append for 0.3 cores. See journal/measurements/a-round-of-small-gains.md.
+func restAfterTurn(began time.Duration) {
+	if !poll.HasSpareProcessors() {
+		poll.Nap(turnPeriod - (stage.Now() - began))
+		return
+	}
+	for stage.Now() < began+turnPeriod {
+	}
+}
 
 // load measures how fast appends come to this node, from its own clients and from proxies.
 type load struct {
