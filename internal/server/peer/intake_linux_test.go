@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -52,10 +51,12 @@ func (p *collectedPair) expect(t *testing.T, first wire.Term, nudge func()) {
 
 func TestACollectedLaneKeepsItsOrderAroundLongMessages(t *testing.T) {
 	p := startCollectedPair(t)
-	first := p.term + 1
+	first, lane := p.term+1, p.from.routes[2].lanes[wire.ControlLane]
 	for _, bytes := range []int{0, 1000, 3000, 15_000, 0, 20_000, 0, 100_000, 10} {
-		p.send(&wire.Heartbeat{Proof: wire.CommitProof(strings.Repeat("p", bytes))})
+		p.term++
+		lane.waiting.Offer(bytes, &wire.Envelope{From: 1, To: 2, Term: p.term, Body: &wire.SnapshotChunk{Data: make([]byte, bytes)}})
 	}
+	Unflushed{lane}.Flush()
 	p.expect(t, first, p.to.Collector.Collect)
 }
 
