@@ -33,7 +33,7 @@ func Program(t testing.TB) string {
 	t.Helper()
 	dir := Source(t)
 	program := filepath.Join(dir, "tideline")
-	build := exec.Command("go", "build", "-C", dir, "-trimpath", "-buildvcs=false", "-o", program, "./cmd/tideline")
+	build := exec.Command("go", "build", "-C", dir, "-trimpath", "-pgo=off", "-buildvcs=false", "-o", program, "./cmd/tideline")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	run(t, build)
 	if version := run(t, exec.Command(program, "version")); !bytes.Contains(version, fmt.Appendf(nil, " %d, protocol", wire.OldestFormat)) {

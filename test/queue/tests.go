@@ -155,7 +155,7 @@ func (c check) compile(ctx context.Context, s suite, packages []testPackage) (pr
 		// of a VM's working time. It also sleeps for a second at each exit, and the tests run hundreds of commands.
 		env = append(env, "GORACE="+strings.TrimSpace(os.Getenv("GORACE")+" clear_shadow_mmap_threshold=134217728 atexit_sleep_ms=0"))
 	}
-	if _, err := output(ctx, "", nil, "go", "build", race, "-buildvcs=false", "-o", tideline, "./cmd/tideline"); err != nil {
+	if _, err := output(ctx, "", nil, "go", "build", race, "-pgo=off", "-buildvcs=false", "-o", tideline, "./cmd/tideline"); err != nil {
 		return nil, nil, err
 	}
 	programs = map[testPackage]string{}

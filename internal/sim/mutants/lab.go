@@ -85,7 +85,7 @@ func (l *lab) compile(ctx context.Context, main string, changed map[string]strin
 	}
 	program := filepath.Join(folder, "program")
 	// Debugging information would double the time that a build takes.
-	command := exec.CommandContext(ctx, "go", "build", "-overlay", overlay, "-trimpath", "-buildvcs=false",
+	command := exec.CommandContext(ctx, "go", "build", "-overlay", overlay, "-trimpath", "-pgo=off", "-buildvcs=false",
 		"-gcflags=tideline/...=-dwarf=false", "-ldflags=-s -w", "-o", program, main)
 	command.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := command.CombinedOutput(); err != nil {

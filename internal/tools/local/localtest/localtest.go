@@ -63,7 +63,7 @@ var Build = sync.OnceValues(func() (string, error) {
 	}
 	race := fmt.Sprintf("-race=%t", hasRaceDetector())
 	path := filepath.Join(dir, "tideline"+race)
-	build := exec.Command("go", "build", race, "-buildvcs=false", "-o", path, "./cmd/tideline")
+	build := exec.Command("go", "build", race, "-pgo=off", "-buildvcs=false", "-o", path, "./cmd/tideline")
 	build.Dir = root
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building tideline: %w\n%s", err, output)
