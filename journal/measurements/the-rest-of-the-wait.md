@@ -1,6 +1,6 @@
 # The rest of the wait, once a commit takes one sync
 
-**Current.** Four small changes take Harrowgate from 8.7 / 15.6 ms on 14.7 cores to 7.1 / 11.8 on 14.2, with 2 ms syncs. The floor has 4.4 / 5.2. **The targets for the median, the p99 and the cores are all missed,**
+**Followed by [a round of small gains](a-round-of-small-gains.md).** Four small changes take Harrowgate from 8.7 / 15.6 ms on 14.7 cores to 7.1 / 11.8 on 14.2, with 2 ms syncs. The floor has 4.4 / 5.2. **The targets for the median, the p99 and the cores are all missed,**
 and so are those for the ceiling and for bursts. No design with far fewer hand-offs was found.
 
 ## As landed
