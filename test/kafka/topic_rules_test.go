@@ -14,6 +14,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/client"
+	"tideline/internal/core/base/compression"
+	"tideline/internal/core/wire"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
 )
@@ -73,18 +75,24 @@ func TestDefaultsHoldForTopicsThatHaveNoSettingOfTheirOwn(t *testing.T) {
 	alter := func(name string) error {
 		return localtest.Get(c.admin().AlterBrokerConfigs(c.ctx, []kadm.AlterConfig{{Name: name, Value: new("1")}}))(t)[0].Err
 	}
-	kept := []string{"own", "compacted", "implied"}
+	kept := []string{"own", "compacted", "implied", "configured", "grown", "back"}
+	c.createTopic("back", 1)
+	localtest.Get(c.admin().DeleteTopic(c.ctx, "back"))(t)
 	for _, stream := range append(kept, "inherits") {
 		localtest.Get(c.native.Append(c.ctx, client.Record{Stream: stream, Key: []byte("k")}))(t)
 	}
 	requireError(t, alter("num.io.threads"), kerr.InvalidConfig)
 	localtest.Must(t, alter("log.retention.ms"))
+	for _, stream := range []string{"configured", "back"} {
+		localtest.Must(t, c.native.Configure(c.ctx, stream, map[string]string{"max.message.bytes": "8388608"}))
+	}
+	localtest.Must(t, localtest.Get(c.admin().UpdatePartitions(c.ctx, 2, "grown"))(t).Error())
 	localtest.Must(t, c.Stop())
 	localtest.Must(t, c.Start())
 	c.leader()
 	c.eventually("the record expires", func() bool { return len(c.entries("inherits")) == 0 })
 	for _, stream := range kept {
-		if len(c.entries(stream)) != 1 {
+		if len(c.partition(stream, 0)) != 1 {
 			t.Errorf("%s has lost its record", stream)
 		}
 	}
@@ -98,7 +106,9 @@ func TestDefaultsHoldForTopicsThatHaveNoSettingOfTheirOwn(t *testing.T) {
 	}
 	expectSource("inherits", kmsg.ConfigSourceDynamicDefaultBrokerConfig)
 	expectSource("own", kmsg.ConfigSourceDynamicTopicConfig)
-	expectSource("implied", kmsg.ConfigSourceDefaultConfig)
+	for _, stream := range kept[2:] {
+		expectSource(stream, kmsg.ConfigSourceDefaultConfig)
+	}
 	if set := localtest.Get(c.admin().DescribeBrokerConfigs(c.ctx))(t)[0].Configs; len(set) != 1 || set[0].Key != "log.retention.ms" {
 		t.Errorf("the defaults are %+v", set)
 	}
@@ -159,5 +169,27 @@ func TestARetryOfAStampedBatchIsKnown(t *testing.T) {
 		t.Errorf("the topic has %+v, and the retry got %+v", entries, again)
 	} else if first.ErrorMessage == nil && first.LogAppendTime != entries[0].Time.UnixMilli() {
 		t.Errorf("the producer was told %d of %+v", first.LogAppendTime, entries[0])
+	}
+}
+
+func TestARelayTakesALargeCompressedBatchThatAReplicaWould(t *testing.T) {
+	c := startClusterWith(t, local.Options{Replicas: 3, Relays: 1})
+	localtest.Get(c.createWith("t", -1, "max.message.bytes=3000000"))(t)
+	value := make([]byte, 6<<20)
+	_, _ = rand.Read(value[:2<<20])
+	for _, node := range []*local.Node{c.Node(1), c.Everyone()[3]} {
+		batch := wire.NewBatch(wire.Record{Value: value}).CompressedWith(compression.Gzip, compression.AppendGzip)
+		c.eventually("the batch is saved", func() bool {
+			err := kerr.ErrorForCode(c.dial(node).ask(produceOf("t", batch)).(*kmsg.ProduceResponse).Topics[0].Partitions[0].ErrorCode)
+			if err != nil && !kerr.IsRetriable(err) {
+				t.Fatalf("%v answered %v", node, err)
+			}
+			return err == nil
+		})
+	}
+	for i, record := range c.firstRecords("t", 2) {
+		if !bytes.Equal(record.Value, value) {
+			t.Errorf("record %d has changed", i)
+		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 // another door has written to the stream of its name.
 func implied(name string, topic wire.Topic, stream streams.Life, end wire.Offset) wire.Topic {
 	if !stream.Deleted && end > topic.Start(0) && wire.IsTopicName(name) {
-		topic.Partitions, topic.Birth = 1, topic.Birth^stream.Birth
+		topic.Partitions, topic.Birth, topic.WasImplied = 1, topic.Birth^stream.Birth, true
 	}
 	return topic
 }
@@ -38,7 +38,7 @@ func (s *State) Topic(name string) wire.TopicView {
 		view.Ends = []wire.Offset{wire.Offset(s.Entries())}
 		return view
 	}
-	view.Inherits = s.Topics.Get(name).Partitions > 0
+	view.Inherits, view.WasImplied = view.WasCreated(), false
 	for partition := range int(view.Partitions) {
 		view.Ends = append(view.Ends, s.EndOffset(wire.PartitionStream(name, partition)))
 	}

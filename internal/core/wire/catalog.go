@@ -144,7 +144,7 @@ type TopicView struct {
 	Name string
 	Topic
 	Ends []Offset
-	// Inherits says that Catalog.Defaults hold for it, as they do unless only its stream implies it.
+	// Inherits says that Catalog.Defaults hold for it, as Topic.WasCreated does of its row.
 	Inherits bool
 	Denied   bool // The user has no right to it, so it is shown as if it did not exist.
 }

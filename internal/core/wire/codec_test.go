@@ -48,6 +48,8 @@ func (f *filler) fill(v reflect.Value) {
 		defer v.FieldByName("Forecast").SetUint(1<<63 - 1) // No offset has the top bit.
 	case CatalogRequest:
 		defer v.FieldByName("EndsMayLag").SetBool(false) // It is never encoded.
+	case TopicView:
+		defer v.FieldByName("WasImplied").SetBool(false) // It is never encoded.
 	case Entries:
 		defer v.FieldByName("End").SetUint(0) // It is never encoded.
 	case Removal:

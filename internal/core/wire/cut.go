@@ -124,11 +124,15 @@ func (b *BatchBuilder) finishLike(original Batch) Batch {
 	if !original.Compressed() || b.Size() < leastBytes {
 		return b.Finish()
 	}
-	// Only zstd finds repeats far beyond gzip's window. Whoever could read the original can read this.
-	if compression.Codec(binary.BigEndian.Uint16(original[batchAttributesAt:])&batchCodecMask) == compression.Zstd {
-		return b.finishWith(compression.Zstd, compression.AppendZstd)
+	return b.finishWith(original.codecLike())
+}
+
+// codecLike is one that whoever can read this compressed batch can read. Only zstd finds repeats far beyond gzip's window.
+func (b Batch) codecLike() (_ compression.Codec, compress func(out, data []byte) []byte) {
+	if compression.Codec(b.attributes()&batchCodecMask) == compression.Zstd {
+		return compression.Zstd, compression.AppendZstd
 	}
-	return b.finishWith(compression.Gzip, compression.AppendGzip)
+	return compression.Gzip, compression.AppendGzip
 }
 
 // CompressedWith is a copy of a batch that NewBatch has made.

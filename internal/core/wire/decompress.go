@@ -3,6 +3,8 @@ package wire
 import (
 	"encoding/binary"
 	"slices"
+
+	"tideline/internal/core/base/compression"
 )
 
 const (
@@ -13,7 +15,8 @@ const (
 )
 
 // DecompressIfCostly is for a relay to call before Check. The leader checks a relay's appends again, in the order that they
-// came, and crafted data can take 170 ms a megabyte to decompress. So beyond a limit the relay sends the records as they are.
+// came, and crafted data can take 170 ms a megabyte to decompress. So beyond a limit the relay sends the records as they are,
+// or compresses them itself if they are one batch, as a Kafka producer's are, since max.message.bytes counts what the leader is sent.
 // A batch that Check will refuse is left alone.
 func (r *AppendRequest) DecompressIfCostly() {
 	cost := 0
@@ -36,14 +39,20 @@ func (r *AppendRequest) DecompressIfCostly() {
 		if err != nil || room < 0 {
 			return
 		}
-		r.Batches[i].Batch = batch.withPlainRecords(expanded.records)
+		codec, records := compression.None, expanded.records
+		if len(r.Batches) == 1 {
+			var compress func(out, data []byte) []byte
+			codec, compress = batch.codecLike()
+			records = compress(nil, records)
+		}
+		r.Batches[i].Batch = batch.withRecords(codec, records)
 	}
 }
 
-func (b Batch) withPlainRecords(records []byte) Batch {
-	plain := slices.Concat(b[:BatchHeaderBytes], records)
-	binary.BigEndian.PutUint32(plain[batchLengthAt:], uint32(len(plain)-batchTermAt))
-	binary.BigEndian.PutUint16(plain[batchAttributesAt:], 0)
-	binary.BigEndian.PutUint32(plain[batchChecksumAt:], Checksum(plain[batchAttributesAt:]))
-	return plain
+func (b Batch) withRecords(codec compression.Codec, records []byte) Batch {
+	other := slices.Concat(b[:BatchHeaderBytes], records)
+	binary.BigEndian.PutUint32(other[batchLengthAt:], uint32(len(other)-batchTermAt))
+	binary.BigEndian.PutUint16(other[batchAttributesAt:], uint16(codec))
+	binary.BigEndian.PutUint32(other[batchChecksumAt:], Checksum(other[batchAttributesAt:]))
+	return other
 }

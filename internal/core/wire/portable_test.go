@@ -18,7 +18,7 @@ import (
 var emptyRecord = []byte{12, 0, 0, 0, 1, 1, 0}
 
 func batchOf(codec compression.Codec, records []byte) Batch {
-	batch := NewBatch(Record{}).withPlainRecords(records)
+	batch := NewBatch(Record{}).withRecords(compression.None, records)
 	binary.BigEndian.PutUint16(batch[batchAttributesAt:], uint16(codec))
 	batch.setMaxTime(0)
 	return batch

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -35,6 +36,15 @@ func (b Batch) SentTime() int64 {
 		return b.FirstTime()
 	}
 	return b.MaxTime()
+}
+
+// HasRecordsOf reports whether a saved batch has the very records and times of one that was sent, whatever its producer's mark and its stamp.
+func (b Batch) HasRecordsOf(sent Batch) bool {
+	isDatedAlike := b.FirstTime() == sent.FirstTime()
+	if b.IsStamped() {
+		isDatedAlike = b.SentTime() == sent.MaxTime()
+	}
+	return isDatedAlike && bytes.Equal(b[BatchHeaderBytes:], sent[BatchHeaderBytes:])
 }
 
 // baseTime is what the times in a part of the batch are best made relative to, so that no record grows.
@@ -94,21 +104,21 @@ func (e *Entries) Unstamped(yield func(*Entries) bool) {
 		yield(e)
 		return
 	}
-	rest, bytes := *e, 0
+	rest, size := *e, 0
 	rest.Data = nil
 	for _, d := range all {
-		if bytes > pieceBytes && rest.From < d.Index && d.Index < rest.Next {
+		if size > pieceBytes && rest.From < d.Index && d.Index < rest.Next {
 			head := rest
 			head.Next, head.Removed = d.Index, rest.Removed.Within(rest.From, d.Index)
 			if head.Lend(piece); !yield(&head) {
 				return
 			}
-			rest.From, rest.Removed, rest.Before, piece, bytes = d.Index, rest.Removed.Within(d.Index, rest.Next), nil, nil, 0
+			rest.From, rest.Removed, rest.Before, piece, size = d.Index, rest.Removed.Within(d.Index, rest.Next), nil, nil, 0
 		}
 		if d.Batch.IsStamped() {
 			d.Batch = d.Batch.unstamped()
 		}
-		piece, bytes = append(piece, d), bytes+len(d.Batch)
+		piece, size = append(piece, d), size+len(d.Batch)
 	}
 	rest.Lend(piece)
 	yield(&rest)

@@ -63,6 +63,9 @@ type Topic struct {
 	Partitions uint32 // 0 if the topic was never created, or has been deleted.
 	// AwaitsCreation says that a deleted topic had settings or several partitions, so no append may bring it back without them.
 	AwaitsCreation bool
+	// WasImplied says that nobody created it: it began with an append, and was then configured or grown. It is set from format 9 on,
+	// and no client is told.
+	WasImplied bool
 	// Starts hides each partition's entries before an offset. So a topic that is deleted and created again is empty,
 	// and an entry still has one offset, whichever door it is read through. Only a Trim hides entries from
 	// the other doors. In a TopicView the starts include those.
@@ -74,6 +77,10 @@ type Topic struct {
 // Birth tells a topic from all others that have had its name. Each creation sets it, and so does each deletion, for the topic that
 // an append may then imply. It is 0 until then.
 type Birth uint64
+
+// WasCreated is asked of a row, and says whether the cluster's defaults hold for it. They never reach a stream that began with an
+// append, or its first setting could cost it its history. One that was configured before format 9 is known by having no Birth.
+func (t Topic) WasCreated() bool { return t.Partitions > 0 && !t.WasImplied && t.Birth != 0 }
 
 // Start is the first offset that the partition shows.
 func (t Topic) Start(partition int) Offset {
@@ -98,6 +105,14 @@ type SetTopic struct {
 
 // IsOld reports whether the command was written under an older tag, which leaves offsets and transactions alone.
 func (s *SetTopic) IsOld() bool { return s.oldTag != 0 }
+
+// FirstFormat holds back the flag that an older node cannot parse.
+func (s *SetTopic) FirstFormat() Format {
+	if s.WasImplied {
+		return 9
+	}
+	return BaseFormat
+}
 
 // size is no less than the encoding. One request can bring tens of thousands of these, so it encodes nothing.
 func (s *SetTopic) size() int {
@@ -175,10 +190,15 @@ func (r *TopicRequest) TextBytes() int {
 
 func (b *Birth) Fields(c *Codec) { Uint(c, b) }
 
-func (t *Topic) Fields(c *Codec) {
+func (t *Topic) Fields(c *Codec) { t.fieldsWith(c, &t.AwaitsCreation) }
+
+// StoredFields also has what no client is told.
+func (t *Topic) StoredFields(c *Codec) { t.fieldsWith(c, &t.AwaitsCreation, &t.WasImplied) }
+
+func (t *Topic) fieldsWith(c *Codec, flags ...*bool) {
 	if t.fieldsButBirth(c); c.Since(6) {
 		Uint(c, &t.Birth)
-		c.Bool(&t.AwaitsCreation)
+		c.Flags(flags...)
 	}
 }
 
@@ -207,7 +227,7 @@ func (s *SetTopic) Fields(c *Codec) {
 	}
 	if s.oldTag == 0 {
 		Uint(c, &s.Birth)
-		c.Bool(&s.AwaitsCreation)
+		c.Flags(&s.AwaitsCreation, &s.WasImplied)
 	}
 }
 

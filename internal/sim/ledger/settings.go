@@ -9,7 +9,12 @@ import (
 )
 
 // topicSettings has the own settings of each topic that has been created or configured, and the cluster's defaults.
-type topicSettings map[string]map[string]string
+type topicSettings map[string]ownSettings
+
+type ownSettings struct {
+	values   map[string]string
+	inherits bool
+}
 
 func (all *topicSettings) set(command *wire.SetTopic) {
 	if *all == nil {
@@ -18,20 +23,20 @@ func (all *topicSettings) set(command *wire.SetTopic) {
 	if delete(*all, command.Name); command.Partitions == 0 && command.Name != wire.TopicDefaults {
 		return
 	}
-	(*all)[command.Name] = map[string]string{}
+	(*all)[command.Name] = ownSettings{map[string]string{}, command.WasCreated()}
 	for _, setting := range command.Settings {
-		(*all)[command.Name][setting.Name] = setting.Value
+		(*all)[command.Name].values[setting.Name] = setting.Value
 	}
 }
 
 // of is those that hold for a topic.
 func (all topicSettings) of(topic string) map[string]string {
-	own, exists := all[topic]
-	if !exists || len(all[wire.TopicDefaults]) == 0 {
-		return own
+	own, defaults := all[topic], all[wire.TopicDefaults].values
+	if !own.inherits || len(defaults) == 0 {
+		return own.values
 	}
-	settings := maps.Clone(all[wire.TopicDefaults])
-	maps.Copy(settings, own)
+	settings := maps.Clone(defaults)
+	maps.Copy(settings, own.values)
 	return settings
 }
 

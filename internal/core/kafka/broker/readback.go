@@ -169,7 +169,7 @@ func (c *comparison) mayBeIn(saved wire.Batch) (found bool) {
 	if found || err != nil {
 		c.matched = max(c.matched, end, 1)
 	}
-	if found && saved.RecordsChecksum() == c.sent.Records.RecordsChecksum() {
+	if found && saved.HasRecordsOf(c.sent.Records) {
 		c.copied = saved.Offset() + wire.Offset(saved.Count())
 	}
 	return found || err != nil

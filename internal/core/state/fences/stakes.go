@@ -181,11 +181,11 @@ func (s stakes) narrow(undone rivals, r *wire.TopicRequest) (none rivals) {
 	if r.Action != wire.ChangeSettings && r.Action != wire.ReplaceSettings {
 		return undone
 	}
-	settings, refusal := s.topics.ChangeSettings(topic.Settings, r)
+	settings, refusal := s.topics.ChangeSettings(topic, r)
 	switch {
 	case refusal != nil || slices.Equal(settings, topic.Settings):
 		return none
-	case removesMore(s.topics.PolicyWith(settings), s.topics.Policy(r.Name)):
+	case removesMore(s.topics.PolicyWith(topic, settings), s.topics.Policy(r.Name)):
 		return undone
 	}
 	return rivals{slight: append(undone.slight, undone.grave...)}

@@ -102,7 +102,7 @@ func (p *Plan) decide(request *wire.TopicRequest, hasRoom bool) parts.Decision {
 		topic.Partitions, topic.AwaitsCreation = request.Partitions, false
 		fallthrough
 	case wire.ChangeSettings, wire.ReplaceSettings:
-		settings, refusal := p.ChangeSettings(topic.Settings, request)
+		settings, refusal := p.ChangeSettings(topic, request)
 		if refusal != nil {
 			return parts.Decision{Result: *refusal}
 		}
@@ -121,6 +121,7 @@ func (p *Plan) decide(request *wire.TopicRequest, hasRoom bool) parts.Decision {
 	if request.Action == wire.CreateTopic || request.Action == wire.DeleteTopic {
 		topic.Birth = wire.Birth(request.Ticket.Mark(request.Name))
 	}
+	topic.WasImplied = topic.WasImplied && p.log.Format() >= 9
 	command := &wire.SetTopic{Name: request.Name, Topic: topic, Owner: request.Owner, Trimmed: trimmed}
 	growth := growthOf(command, old, oldUser, exists)
 	if isFresh || !exists && p.log.IsNewStream(request.Name) {
@@ -148,7 +149,7 @@ func (p *Plan) decideDefaults(request *wire.TopicRequest, hasRoom bool) parts.De
 		return parts.Decision{Result: *refuseUnfinalized("a default for topics")}
 	}
 	old, oldUser, exists := p.Row(wire.TopicDefaults)
-	settings, refusal := p.ChangeSettings(old.Settings, request)
+	settings, refusal := p.ChangeSettings(old, request)
 	switch {
 	case refusal != nil:
 		return parts.Decision{Result: *refusal}

@@ -21,7 +21,10 @@ type policies struct {
 // policyOf is that of a row with these terms. One that is of no topic now has none.
 func policyOf(topic *wire.Topic, own, defaults *topicconfig.Terms) topicconfig.Policy {
 	if topic.Partitions == 0 {
-		own, defaults = nil, nil
+		own = nil
+	}
+	if !topic.WasCreated() {
+		defaults = nil
 	}
 	policy := own.Over(defaults)
 	policy.RefusesAppends = topic.AwaitsCreation
@@ -30,7 +33,7 @@ func policyOf(topic *wire.Topic, own, defaults *topicconfig.Terms) topicconfig.P
 
 func (t *Table) policyOf(r *row) topicconfig.Policy { return policyOf(&r.Topic, r.terms, t.defaults) }
 
-// Defaults hold for every topic that has a row with partitions, wherever that has no setting of its own.
+// Defaults hold for every topic that was created, wherever that has no setting of its own.
 func (t *Table) Defaults() wire.Settings { return t.Get(wire.TopicDefaults).Settings }
 
 // followDefaults counts all topics again, if the defaults may have changed their policies.
@@ -122,13 +125,14 @@ func (p *Plan) defaults() *topicconfig.Terms {
 	return p.table.defaults
 }
 
-// PolicyWith is that of a topic which is given these settings.
-func (p *Plan) PolicyWith(settings wire.Settings) topicconfig.Policy {
-	return topicconfig.TermsOf(settings).Over(p.defaults())
+// PolicyWith is that of a topic once it is given these settings.
+func (p *Plan) PolicyWith(topic wire.Topic, settings wire.Settings) topicconfig.Policy {
+	return policyOf(&topic, topicconfig.TermsOf(settings), p.defaults())
 }
 
 // ChangeSettings returns what a request makes of a topic's settings or of the defaults, or its refusal.
-func (p *Plan) ChangeSettings(old wire.Settings, request *wire.TopicRequest) (wire.Settings, *wire.Result) {
+func (p *Plan) ChangeSettings(topic wire.Topic, request *wire.TopicRequest) (wire.Settings, *wire.Result) {
+	old := topic.Settings
 	if len(old) == 0 && len(request.Changes) == 0 { // As for most creations.
 		return old, nil
 	}
@@ -136,7 +140,7 @@ func (p *Plan) ChangeSettings(old wire.Settings, request *wire.TopicRequest) (wi
 	if request.Action == wire.ReplaceSettings {
 		base = nil
 	}
-	if !request.ChangesDefaults() {
+	if request.Action == wire.CreateTopic || topic.WasCreated() {
 		row, _, _ := p.Row(wire.TopicDefaults)
 		defaults = row.Settings
 	}

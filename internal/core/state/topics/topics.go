@@ -51,7 +51,7 @@ func (r *row) Fields(c *wire.Codec) {
 }
 
 func (r *row) fieldsV2(c *wire.Codec) {
-	if r.Topic.Fields(c); c.Decoding() {
+	if r.StoredFields(c); c.Decoding() {
 		r.terms = topicconfig.TermsOf(r.Settings)
 	}
 }
