@@ -54,14 +54,17 @@ func (s *idleShare) observe(now time.Duration, r Reading) {
 
 func (s *idleShare) revise(now time.Duration, rate int64) {
 	// A few long commits fill a period as well as many short ones.
-	if s.commits < leastCommits && s.waited < period.Microseconds()/2 {
+	isQuiet := s.commits < leastCommits && s.waited < period.Microseconds()/2
+	if rate > 0 || !isQuiet { // A relay times no commits, but its least paces follow the log's rate too.
+		s.entriesPerSecond += (min(rate, 16*s.entriesPerSecond+1024) - s.entriesPerSecond) / 8 // A snapshot brings any number at once.
+	}
+	if isQuiet {
 		if now >= s.busyUntil {
 			s.chunksPerSecond = 0
 		}
 		return
 	}
 	s.busyUntil = now + cravingLasts
-	s.entriesPerSecond += (min(rate, 16*s.entriesPerSecond+1024) - s.entriesPerSecond) / 8 // A snapshot brings any number at once.
 	// Each commit counts by its length, as it does for the appends that arrive meanwhile.
 	wait := time.Duration(s.weight/max(s.waited, 1)) * time.Microsecond
 	memory := cravingMemory

@@ -82,3 +82,15 @@ func TestATurnThatLostItsProcessorLimitsOnlyTheNextFew(t *testing.T) {
 		t.Errorf("five quick turns later, one may decide only %d bytes", g.TurnBytes())
 	}
 }
+
+// Every frame reaches a relay committed. Without the log's rate, a replay on one that lags would have no least pace.
+func TestARelayKnowsTheLogsRate(t *testing.T) {
+	g := NewGauge(chunk, 10*ms)
+	for step := range 500 {
+		end := wire.Position(step + 1)
+		g.Observe(time.Duration(step)*10*ms, Reading{Last: end, Commit: end, Entries: wire.Index(100 * step)})
+	}
+	if rate := g.EntriesPerSecond(); rate < 9000 || rate > 11_000 {
+		t.Errorf("it takes 10,000 entries a second for %d", rate)
+	}
+}
