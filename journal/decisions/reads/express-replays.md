@@ -1,6 +1,6 @@
 # Replays of the whole log go express
 
-2027-01-10. All figures are single runs on a quiet 32-vCPU EPYC VM, with five replicas and the load on it, data on tmpfs and 2 ms syncs.
+2027-01-10. All figures are single runs on a 32-vCPU EPYC VM, quiet unless it says otherwise, with five replicas and the load on it, data on tmpfs and 2 ms syncs.
 
 ## The problem
 
@@ -42,6 +42,17 @@ Counters on each node showed it.
 Four times the log is too near the 3.9 that is needed, and going slower did not lower the p99: it only made the rise last longer. At Harrowgate's load the replay went at 2.5 times, and the median second's p99 rose from 15 to 24.
 So the second attempt gives an express replay a fixed 400 MiB/s, within 2.25 to 5 times the log's rate. That is 4.5 times in the first workload, and 2.3 in Harrowgate. It also bounds their read-ahead at 256 MiB, since a node with three had peaked at 1,234 MiB.
 
+**That pace has been run only on a starved host,** so its gain is not known. By arithmetic the four are level in 10 s.
+
+| | cores withheld | level after, s | the p99 of each second before, ms | and during |
+| --- | --- | --- | --- | --- |
+| rebuild-views for 24 s | 5.7 | 16.5, and two not by the end | 31 to 84 | 28 to 245 |
+| rebuild-crowd | 2.0 | 22.2 to 23.9; the 400 in 22.9 | 22 to 174 | 52 to 362 |
+| Harrowgate and the distant archive | 4.9 | not by the end | 177 to 5,510: the load alone fell behind | up to 14,750 |
+
+The p99's target is missed by both attempts, and by replays that are not paced. In a profile at Harrowgate's load a seventh of the machine was idle, SHA-256 took 0.8% and the mock 0.7 cores, so no one cost stands out.
+I infer that the follower which serves the replay is late more often, and a commit in one sync waits for all five. A replay from a relay would test that.
+
 ## What went wrong on the way
 
 **At first any reader of everything went express.** Two tests with a disk of 2.5 times the log's rate failed: the replay took the disk from a crowd that had just left the cache, and readers that stood together no longer shared a scan.
@@ -49,5 +60,8 @@ Now it must be 5 s behind. And it falls back to an equal part while a convoy of 
 
 **An express replay could have given out erased bytes.** When an erasure ends, the feed fails the reads whose jobs began before its collection, and it found those in the lanes. An express replay is in none. That was seen by reading, before it was released, and
 150 ordinary seeds and 120 with Kafka had not shown it. `TestAnExpressReplayGivesNothingThatWasErasedMeanwhile` does.
+
+**A relay took the log's rate for 0.** The rate was measured only in periods with timed commits, and every frame reaches a relay committed. So on a relay whose tail was late a replay had no least pace. Seed 1373 failed for that, with or without
+express replays: a reader went from 322 entries behind to 416. The rate is now measured in every period in which the log grew.
 
 **Left.** A read of one dense stream, or of a wide prefix, is still one of the crowd. Beside a crowd an express replay has one node's link, where stripes had several.
