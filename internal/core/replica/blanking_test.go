@@ -25,11 +25,15 @@ func withValueToBlank(t *testing.T) (*trio, *disk.Archive) {
 	c := newTrio(t, archive)
 	c.retain(2, false, 1, 2)
 	c.restartWithBlanking()
+	c.appendValueToBlank()
+	return c, archive
+}
+
+func (c *trio) appendValueToBlank() {
 	both := lockstep.Append("", 0, "s", nil)
 	both.Batches[0].Batch = wire.NewBatch(wire.Record{Value: toBlank}, wire.Record{Value: besideIt})
-	c.do(t, both)
+	c.do(c.T, both)
 	c.grow(24)
-	return c, archive
 }
 
 func (c *trio) restartWithBlanking() {
@@ -145,5 +149,36 @@ func TestBlankingTakesACopyThatLiesBehindASegmentsLastFrame(t *testing.T) {
 	check(t, c.disks[0].Sync(name))
 	if !c.eraseAndSearch(archive, c.disks[:]...) {
 		t.Error("the log was collected")
+	}
+}
+
+// The wipe that follows a collection removes a leftover copy, and can run beside a later erasure's rewrite on every replica at once.
+func TestACopyThatIsRemovedHalfWrittenReplacesNoSegment(t *testing.T) {
+	t.Parallel()
+	const copyName = "rewritten"
+	c := newTrio(t, nil)
+	removed := 0
+	for i, d := range c.disks {
+		c.configs[i].Limits.ChunkBytes = wire.BlockBytes
+		d.After = func(operation disk.Operation) {
+			if operation.Name == copyName && operation.Verb == disk.Sync {
+				d.After, removed = nil, removed+1
+				check(t, d.Remove(copyName))
+			}
+		}
+	}
+	c.restartWithBlanking()
+	c.appendValueToBlank()
+	c.eraseFirstEntry()
+	check(t, c.Until(func() bool { return c.Members[0].Status().Erasures.Erased == 1 }))
+	if c.expectOnlyTheValueBeside(); removed != len(c.disks) {
+		t.Errorf("%d copies were removed", removed)
+	}
+	for i, d := range c.disks {
+		for segment := range wire.Segment(3) {
+			if _, err := store.OnDisk(d).Scan(store.WholeSegment(segment), tinySegment, func(wire.Frame, []byte) bool { return true }); err != nil {
+				t.Errorf("replica %d, segment %d: %v", i+1, segment, err)
+			}
+		}
 	}
 }

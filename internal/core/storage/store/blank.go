@@ -26,42 +26,43 @@ type BlankSegment struct {
 
 	// Reached is where a run has stopped. With ErrDamaged, that is where the damage begins.
 	Reached wire.Position
+	size    int64 // Up to the end of the last frame, as Check found.
 }
 
 // Check reads every frame, since a write that the disk misdirected can have left the records in any. It reports whether Rewrite must follow.
 // Otherwise it cuts off what lies behind the last frame: older segments, if the file was reused, and frames that were never committed.
 func (b *BlankSegment) Check(disk Disk) (mustRewrite bool, err error) {
-	name, size := SegmentName(b.Segment), int64(0)
+	name := SegmentName(b.Segment)
 	if err := SyncIfPresent(disk, name); err != nil {
 		return false, err
 	}
 	if err := b.scan(disk, func(frame, blanked wire.Frame, _ []byte) error {
 		mustRewrite = mustRewrite || blanked.IsBlanked() && !bytes.Equal(frame, blanked)
-		size = frame.Start().Within() + int64(frame.SlotBytes())
+		b.size = frame.Start().Within() + int64(frame.SlotBytes())
 		return nil
 	}); err != nil || mustRewrite {
 		return mustRewrite, err
 	}
 	if b.GivenUp.Overlaps(b.Segment.Start(), (b.Segment + 1).Start()) {
-		return size > 0, nil
+		return b.size > 0, nil
 	}
-	if beyond, err := disk.Read(name, size, 1); len(beyond) == 0 && err == nil {
+	if beyond, err := disk.Read(name, b.size, 1); len(beyond) == 0 && err == nil {
 		return false, nil
 	}
-	if err := ShrinkTo(disk, b.Segment, size); err != nil {
+	if err := ShrinkTo(disk, b.Segment, b.size); err != nil {
 		return false, err
 	}
 	return false, disk.Sync(name)
 }
 
-// Rewrite keeps each frame's stamp. Only one may run at a time.
+// Rewrite follows Check, and keeps each frame's stamp. Only one may run at a time.
 func (b *BlankSegment) Rewrite(disk Disk) error {
 	err := disk.Remove(rewrittenName)
 	if err == nil { // A power loss must not bring that name back for a file that has since become a segment.
 		err = disk.SyncDirectory()
 	}
-	if err == nil {
-		err = disk.Allocate(rewrittenName, 0)
+	if err == nil { // Only this creates the copy. So if a Wipe removes it meanwhile, all fails, and no part of it can pass for the whole.
+		err = disk.Allocate(rewrittenName, b.size)
 	}
 	if err == nil {
 		err = b.copyBlanked(disk)
@@ -86,9 +87,6 @@ func (b *BlankSegment) copyBlanked(disk Disk) error {
 		parts := held
 		if held = nil; len(parts) == 0 {
 			return nil
-		}
-		if err := disk.Allocate(rewrittenName, to); err != nil {
-			return err
 		}
 		if err := disk.Write(rewrittenName, from, parts...); err != nil {
 			return err
