@@ -84,7 +84,7 @@ func printSetAside(out io.Writer, file string, from uint64) error {
 func printFrame(out io.Writer, frame wire.Frame, committed bool, from uint64) (failure error) {
 	encoder := json.NewEncoder(out)
 	encoder.SetEscapeHTML(false)
-	printBatch := func(delivery wire.Delivery, isCopy bool) {
+	printRecords := func(delivery wire.Delivery, isCopy bool) {
 		entry := client.Entry{Index: uint64(delivery.Index), Offset: uint64(delivery.Batch.Offset())}
 		err := delivery.Batch.Records(func(record wire.Record) {
 			entry.Record = client.Record{
@@ -101,6 +101,18 @@ func printFrame(out io.Writer, frame wire.Frame, committed bool, from uint64) (f
 				}{entryAsJSON(entry), committed, isCopy})
 			}
 			entry.Index, entry.Offset = entry.Index+1, entry.Offset+1
+		})
+		failure = cmp.Or(failure, err)
+	}
+	printBatch := func(delivery wire.Delivery, isCopy bool) {
+		if !delivery.Batch.IsBlanked() {
+			printRecords(delivery, isCopy)
+			return
+		}
+		err := delivery.Batch.Cut(func(wire.Offset, *wire.RawRecord) wire.Cause { return wire.Live }, func(section wire.Section) {
+			if section.Cause == wire.Live {
+				printRecords(wire.Delivery{Stream: delivery.Stream, Index: delivery.Index + wire.Index(section.Skip), Batch: section.Batch}, isCopy)
+			}
 		})
 		failure = cmp.Or(failure, err)
 	}
