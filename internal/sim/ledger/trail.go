@@ -39,7 +39,6 @@ func followTrail(l *Ledger, command wire.Command, index wire.Index, frame *seale
 	case *wire.Append:
 		if part := command.Batches[0]; part.Stream == wire.AuditStream {
 			takeEvents(l, wire.Delivery{Stream: part.Stream, Index: index, Batch: part.Batch}, frame)
-			t.isOptional = false
 		}
 	}
 	if len(t.due) > 0 && !t.isOptional && keepsTrail(l) {
@@ -47,6 +46,9 @@ func followTrail(l *Ledger, command wire.Command, index wire.Index, frame *seale
 	}
 	t.due, t.isOptional = eventsDue(l, command, frame)
 }
+
+// HasUsers reports whether the cluster has security.
+func (l *Ledger) HasUsers() bool { return l.rules.HasUsers }
 
 func keepsTrail(l *Ledger) bool { return l.rules.HasUsers && l.Formats.Present() >= wire.AuditFormat }
 
@@ -70,7 +72,7 @@ func takeEvents(l *Ledger, saved wire.Delivery, frame *sealed) {
 		if event.Outcome == "done" && at < 0 {
 			l.fail(failure.Audited, "the frame %v has the event %s, and no such change", frame.LogID(), entry.Value)
 		} else if event.Outcome == "done" {
-			t.due = slices.Delete(t.due, at, at+1)
+			t.due, t.isOptional = slices.Delete(t.due, at, at+1), false // A report of rejections may follow any command.
 		}
 	})
 }
