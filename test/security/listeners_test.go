@@ -56,15 +56,15 @@ func (c *cluster) holding(certificatePath, keyPath string) *tls.Config {
 func (c *cluster) franzAt(host string, settings *tls.Config, options ...kgo.Opt) *kgo.Client {
 	settings = settings.Clone()
 	settings.ServerName = host
-	kafka := localtest.Get(kgo.NewClient(append(options, kgo.SeedBrokers(at(host, c.Node(1).Config.Kafka), at(host, c.Node(2).Config.Kafka)),
-		kgo.MetadataMinAge(50*time.Millisecond), kgo.AllowAutoTopicCreation(),
+	kafka := localtest.Get(kgo.NewClient(append([]kgo.Opt{kgo.SeedBrokers(at(host, c.Node(1).Config.Kafka), at(host, c.Node(2).Config.Kafka)),
+		kgo.MetadataMinAge(50 * time.Millisecond), kgo.AllowAutoTopicCreation(),
 		kgo.Dialer(func(ctx context.Context, _, address string) (net.Conn, error) {
 			connection, err := c.onlyTo(host)(ctx, address)
 			if err != nil {
 				return nil, err
 			}
 			return tls.Client(connection, settings), nil
-		}))...))(c.t)
+		})}, options...)...))(c.t)
 	c.t.Cleanup(kafka.Close)
 	return kafka
 }

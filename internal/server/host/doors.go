@@ -11,11 +11,10 @@ import (
 
 // doorPlan says where one protocol is served.
 type doorPlan struct {
-	address    string // The node's own, or "".
-	ownNetwork socket.Network
-	portOf     func(*config.Listener) *config.Port
-	network    socket.Network // For the listeners.
-	alerts     bool           // See security.Keyring.ForListener.
+	address string // The node's own, or "".
+	portOf  func(*config.Listener) *config.Port
+	network socket.Network
+	alerts  bool // See security.Keyring.ForListener.
 }
 
 // openDoor returns nil if the node has no port for the door. Its ports divide the places for strangers, which the open files allow for.
@@ -32,13 +31,13 @@ func (m *machine) openDoor(settings config.Config, plan doorPlan, options gate.O
 	var gates []net.Listener
 	strangers := options.Strangers
 	for _, listener := range listeners {
-		network, address := plan.ownNetwork, settings.Listening(plan.address)
+		address := settings.Listening(plan.address)
 		if listener != nil {
-			network, address = plan.network, settings.Binding(plan.portOf(listener))
+			address = settings.Binding(plan.portOf(listener))
 		}
 		options.Label, options.TLS = listener, m.keyring.ForListener(listener, plan.alerts)
 		options.Strangers = max(strangers/len(listeners), 1)
-		guarded, err := m.guard(network, address, options)
+		guarded, err := m.guard(plan.network, address, options)
 		if err != nil && listener != nil {
 			return nil, fmt.Errorf("listener %q: %w", listener.Name, err)
 		} else if err != nil {

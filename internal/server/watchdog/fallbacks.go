@@ -1,6 +1,7 @@
 package watchdog
 
 import (
+	"cmp"
 	"encoding/json"
 	"sync/atomic"
 
@@ -8,10 +9,18 @@ import (
 	"tideline/internal/server/config"
 )
 
-// Fallbacks tells the watchdog where it may forward connections. Any goroutine may use it.
+// Fallbacks tells each watchdog where it may forward connections. Any goroutine may use it.
 type Fallbacks struct {
-	self    identity
-	encoded atomic.Pointer[[]byte] // A fallbackList.
+	self      identity
+	own       port
+	listeners map[string]*port // By where they bind.
+}
+
+// port is one of the replica's Kafka ports. Its clients go only to the same listener elsewhere, or they would be told addresses
+// that they cannot reach.
+type port struct {
+	listener *config.Listener       // Nil for the node's own.
+	encoded  atomic.Pointer[[]byte] // A fallbackList.
 }
 
 // identity is what the watchdog needs to open its replica's keyring.
@@ -24,24 +33,41 @@ type identity struct {
 type fallbackList struct {
 	Self    identity
 	Members []wire.Member
+	// TakesCertificates rules out forwarding, since such a login ends with the TLS that carried it.
+	TakesCertificates bool
 }
 
 // NewFallbacks starts from the members in the configuration.
 func NewFallbacks(settings config.Config) *Fallbacks {
-	f := &Fallbacks{self: identity{settings.Cluster, settings.ID, settings.Security}}
+	f := &Fallbacks{self: identity{settings.Cluster, settings.ID, settings.Security}, listeners: map[string]*port{}}
+	for _, listener := range settings.Listeners {
+		f.listeners[settings.Binding(listener.Kafka)] = &port{listener: &listener}
+	}
 	f.Learn(settings.WireMembers())
 	return f
 }
 
-// Learn replaces the list. It leaves out relays, since a client's password must not reach one that it did not choose.
+func (f *Fallbacks) portAt(address string) *port { return cmp.Or(f.listeners[address], &f.own) }
+
+// Learn replaces the lists. It leaves out relays, since a client's password must not reach one that it did not choose.
 func (f *Fallbacks) Learn(nodes []wire.Member) {
-	list := fallbackList{Self: f.self}
+	f.own.learn(f.self, nodes)
+	for _, port := range f.listeners {
+		port.learn(f.self, nodes)
+	}
+}
+
+func (p *port) learn(self identity, nodes []wire.Member) {
+	list := fallbackList{Self: self, TakesCertificates: p.listener.TakesCertificates()}
 	for _, node := range nodes {
+		if p.listener != nil {
+			node.Kafka = p.listener.Kafka.Of(node.ID)
+		}
 		isUsable := node.Kafka != "" && node.HTTP != "" // The watchdog asks the HTTP door whether the node is ready.
-		if isUsable && node.ID != f.self.Node && !node.ID.IsRelay() {
+		if isUsable && node.ID != self.Node && !node.ID.IsRelay() {
 			list.Members = append(list.Members, node)
 		}
 	}
 	encoded, _ := json.Marshal(list) // It has only numbers and strings.
-	f.encoded.Store(&encoded)
+	p.encoded.Store(&encoded)
 }

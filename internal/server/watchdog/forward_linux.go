@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -63,6 +64,9 @@ func newForwarder(encodedList []byte) (*forwarder, error) {
 	var list fallbackList
 	if err := json.Unmarshal(encodedList, &list); err != nil {
 		return nil, err
+	}
+	if list.TakesCertificates {
+		return nil, errors.New("a login by certificate cannot be passed on")
 	}
 	settings := config.Config{Cluster: list.Self.Cluster, Security: list.Self.Security}
 	settings.ID = list.Self.Node

@@ -121,7 +121,7 @@ func (l *listener) sendHeartbeats() {
 	var told *[]byte
 	for !l.stopped.Load() {
 		var news []byte
-		if latest := l.network.Fallbacks.encoded.Load(); latest != told {
+		if latest := l.network.Fallbacks.portAt(l.address).encoded.Load(); latest != told {
 			news = *latest
 			told = latest
 		}

@@ -20,7 +20,7 @@ A door's ports are joined into one listener. Two Kafka doors would have had two 
 ## Certificates
 
 They are taken only at a listener that is set for them. At the node's own ports a browser would prompt for one, and the watchdog, which ends TLS itself when it forwards, could not pass such a login on.
-Nor does the watchdog guard a listener's Kafka port: it forwards to other replicas' own ports, which would tell the client addresses that it cannot reach.
+So a listener's watchdog only resets such connections. It forwards the others to the same listener of another replica, since that one's own port would tell the client addresses that it cannot reach.
 
 A certificate is judged after the handshake, so that the native and HTTP doors can say what is wrong with it, and `/healthz` needs none. Kafka has no message for that, so there a wrong one also fails the handshake, which its clients take as final.
 A node whose users may be out of date sends no such alert. Every HTTP request is a login, so a chain that has passed is remembered until it expires or the authority's file changes.
