@@ -4,9 +4,11 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,11 +39,26 @@ type holder struct {
 }
 
 func parseClientAuthorities(text, path string) (*clientAuthorities, error) {
-	parsed := &clientAuthorities{pool: x509.NewCertPool()}
-	if !parsed.pool.AppendCertsFromPEM([]byte(text)) {
+	pool, err := parseAuthorities(text, path)
+	if err != nil {
+		return nil, err
+	}
+	return &clientAuthorities{pool: pool}, nil
+}
+
+// parseAuthorities refuses a file that is cut short or mangled. To take the rest of it would shut out all whom the lost authority certified.
+func parseAuthorities(text, path string) (*x509.CertPool, error) {
+	pool, whole := x509.NewCertPool(), 0
+	if !pool.AppendCertsFromPEM([]byte(text)) {
 		return nil, fmt.Errorf("%s holds no certificate", path)
 	}
-	return parsed, nil
+	for block, rest := pem.Decode([]byte(text)); block != nil; block, rest = pem.Decode(rest) {
+		whole++
+	}
+	if whole < strings.Count("\n"+text, "\n-----BEGIN ") {
+		return nil, fmt.Errorf("%s has a certificate that is cut short or damaged", path)
+	}
+	return pool, nil
 }
 
 // ForListener is the TLS of a listener's port. A client's certificate is judged after the handshake, so that the door can say what is

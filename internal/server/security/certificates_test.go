@@ -85,6 +85,13 @@ func TestTheClientsAuthorityIsReloadedUnlessItIsWrong(t *testing.T) {
 		}
 		install(filepath.Join(c.Dir, security.UsersFile))
 		expect(old, fresh)
+		first, _ := os.ReadFile(filepath.Join(next.Dir, security.AuthorityFile))
+		second, _ := os.ReadFile(filepath.Join(c.Dir, security.AuthorityFile))
+		if err := os.WriteFile(path+".cut", append(first, second[:len(second)/2]...), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		install(path + ".cut")
+		expect(old, fresh)
 		install(filepath.Join(next.Dir, security.AuthorityFile))
 		expect(fresh, old)
 	})

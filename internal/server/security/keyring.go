@@ -135,9 +135,8 @@ func (k *Keyring) adopt(read texts) error {
 }
 
 func (k *Keyring) parseCertificates(read texts) (authorities *x509.CertPool, certificate tls.Certificate, expiry time.Time, err error) {
-	authorities = x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM([]byte(read.authorities)) {
-		return nil, certificate, expiry, fmt.Errorf("%s holds no certificate", k.files.CA)
+	if authorities, err = parseAuthorities(read.authorities, k.files.CA); err != nil {
+		return nil, certificate, expiry, err
 	}
 	certificate, err = tls.X509KeyPair([]byte(read.certificate), []byte(read.key))
 	if err == nil {
