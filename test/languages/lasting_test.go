@@ -127,6 +127,8 @@ func TestEachLanguageOutlastsItsToken(t *testing.T) {
 		d.expect(t, "refused unauthenticated", call{Do: "append", Records: one(language, "with no token to be had")})
 		issue(time.Hour)
 		d.expect(t, "saved", call{Do: "append", Records: one(language, "before")})
+		issue(-time.Hour) // Before the job starts, or its next read could meet this token, and rightly end it.
+		d.expect(t, "refused unauthenticated", call{Do: "append", Records: one(language, "too late")})
 
 		expiry, output := issue(4*time.Second), language+" copies"
 		inputs, copies := d.follow(t, call{Streams: []string{language}}), d.follow(t, call{Streams: []string{output}})
@@ -137,10 +139,6 @@ func TestEachLanguageOutlastsItsToken(t *testing.T) {
 		d.expect(t, "saved", call{Do: "append", Records: one(language, "after")})
 		inputs.await(t, "before", "after")
 		copies.await(t, "before", "after")
-
-		issue(-time.Hour)
-		d.expect(t, "refused unauthenticated", call{Do: "append", Records: one(language, "too late")})
-		issue(time.Hour)
 	})
 }
 

@@ -360,7 +360,7 @@ func (a *actor) erase() {
 
 // reread reads parts of the final log again, for the judge of the whole log. Nobody has removed any of that.
 func (a *actor) reread() {
-	log, length := a.connect("", time.Second), int64(len(a.Final))
+	log, length := a.connect("", time.Second), int64(a.finalEnd())
 	defer log.Close()
 	for a.pace(20) {
 		entry := pick(a, a.Final)
@@ -439,7 +439,7 @@ func lastLooksBy(c *cluster, doors ...string) {
 	}
 	for _, n := range c.replicas() {
 		ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
-		r := c.readNative(ctx, log, &Read{Who: "the final log again", Node: n.id, Start: "index", Until: int64(len(c.Final))}, nil)
+		r := c.readNative(ctx, log, &Read{Who: "the final log again", Node: n.id, Start: "index", Until: int64(c.finalEnd())}, nil)
 		cancel()
 		c.probe("P167", r.Whole, "%v failed: %s", r, r.Reason)
 	}

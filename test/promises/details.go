@@ -179,7 +179,7 @@ func survivors(c *cluster) {
 		wipe(c, lost)()
 	}
 	kept := reseed(c, "force-restart", "--config", better.config(), "--seed", "better.seed", "--may-lose-acknowledged-appends")
-	c.probe("P30", kept == len(c.Final)+2, "a forced restart kept %d of the survivor's %d entries", kept, len(c.Final)+2)
+	c.probe("P30", kept == c.finalEnd()+2, "a forced restart kept %d of the survivor's %d entries", kept, c.finalEnd()+2)
 	old, gap, next, fresh := send(issued, 2), send("kept", 3), send("kept", 2), web.issue(better)
 	c.probe("P102", old.Outcome != "saved" && fresh != issued, "the dead cluster's ID %s is still good: %+v", issued, old)
 	c.probe("P102", gap.Reason == "sequence_gap" && next.Outcome == "saved", "a named ID did not go on from its last number: %+v, %+v", gap, next)

@@ -131,5 +131,5 @@ func standby(c *cluster) {
 	go c.watch(heir)
 	c.configure(relay, c.plan.settings)
 	kept := reseed(c, "force-restart", "--config", relay.config(), "--seed", "standby.seed", "--may-lose-acknowledged-appends")
-	c.probe("P173", kept >= len(c.Final), "a forced restart kept %d of the standby's %d entries", kept, len(c.Final))
+	c.probe("P173", kept >= c.finalEnd(), "a forced restart kept %d of the standby's %d entries", kept, c.finalEnd())
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -106,6 +107,14 @@ type Seen struct {
 	Part          int16
 	Stream        int8
 	Bad           bool // Its bytes are not what any writer makes.
+}
+
+// finalEnd is the index after the final log's last, which the audit trail's events count toward.
+func (h *History) finalEnd() int { return len(h.Final) + len(h.Trail) }
+
+// finalBefore is how many of Final's entries lie before an index.
+func (h *History) finalBefore(index int) int {
+	return sort.Search(len(h.Final), func(i int) bool { return int(h.Final[i].Index) >= index })
 }
 
 // Event is where an entry of the audit trail is, and its time.

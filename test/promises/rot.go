@@ -111,7 +111,7 @@ func givingUp(c *cluster) {
 	c.settle(n...)
 	c.ruin(wipe, nothing, n[1])
 	for _, at := range n {
-		c.probe("P79", read(at, 0, lost).Whole && read(at, lost+1, int64(len(c.Final))).Whole, "node %v lost more than the damaged frame", at)
+		c.probe("P79", read(at, 0, lost).Whole && read(at, lost+1, int64(c.finalEnd())).Whole, "node %v lost more than the damaged frame", at)
 		c.probe("P79", !read(at, 0, lost+2).Whole, "a read at node %v went through the gap", at)
 	}
 }

@@ -205,7 +205,7 @@ func twoSurvivors(c *cluster) {
 	}
 	c.probe("P53", fingerprint(n[0].data()) == before, "force-restart changed the survivor")
 	kept := reseed(c, append(rescue, "--with", n[1].data())...)
-	c.probe("P53", kept >= len(c.Final), "two survivors held %d entries between them, and the rescue kept %d", len(c.Final), kept)
+	c.probe("P53", kept >= c.finalEnd(), "two survivors held %d entries between them, and the rescue kept %d", c.finalEnd(), kept)
 
 	c.start(ghost)
 	ghost.mayExit.Store(true)

@@ -191,7 +191,7 @@ func (c *cluster) kept(n *node, saved *sync.Map) (first, next int64) {
 	}
 	c.note("node %v has entries %d to %d, with %d MiB", n, first, next, bytes>>20)
 	// The limit counts frames. Those of these writers are little larger than their values, unlike those of the earlier load.
-	isEnough := bytes>>20 >= keptMB-2 || 0 <= first && first <= int64(len(c.Final))
+	isEnough := bytes>>20 >= keptMB-2 || 0 <= first && first <= int64(c.finalEnd())
 	c.probe("P164", failure == nil && isEnough, "node %v gave entries %d to %d, with %d MiB: %v", n, first, next, bytes>>20, failure)
 	return first, next
 }
