@@ -8,12 +8,16 @@ import (
 )
 
 // Removal says that a stream's entries with indexes from From up to Until have been deleted, erased or compacted, or have expired. In a read of the
-// whole log Stream is empty, and every entry in that range is meant.
+// whole log Stream is empty, except for the audit trail, and every entry in that range is meant.
 type Removal struct {
 	Stream      string
 	From, Until uint64
 	Superseded  bool // By compaction, which no read fails at.
 }
+
+// IsOfAuditTrail reports whether the range was never the reader's: it has events of the audit trail, which take indexes but go only
+// to a read that names their stream. A read of the whole log is told of them as if they were superseded, so that it can account for every index.
+func (r Removal) IsOfAuditTrail() bool { return r.Stream == wire.AuditStream && r.Superseded }
 
 // removals deals with what a reader is told has been removed.
 type removals struct {

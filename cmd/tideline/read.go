@@ -137,7 +137,7 @@ func printEntries(
 func noteRemovals(output io.Writer) func(client.Removal) {
 	var toldAt time.Time
 	return func(removal client.Removal) {
-		if time.Since(toldAt) >= time.Second {
+		if !removal.IsOfAuditTrail() && time.Since(toldAt) >= time.Second {
 			toldAt = time.Now()
 			fmt.Fprintf(output, "passing over entries that were deleted or have expired, from index %d on\n", removal.From)
 		}

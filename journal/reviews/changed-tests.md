@@ -1963,3 +1963,15 @@ With security, each change of users or topics now adds an entry, which no read o
 - `TestAnErasureWritesAboutAsMuchAsItErases` is no longer marked as a known bug.
 - The tests of `replica` and `rescue` run with `BlankedSegments` 0, but for those of blanking and H91's. Many bring a collection about by an erasure, and seven failed when they got none. Others would have passed without reaching what they test.
 | `TestAReadIsToldOfItsProgressWhileItsFilterLeavesAllOut` | Its filter is a shard, and no longer a prefix, since a rare prefix is now answered at once. | As strict. The read still scans the same log, with the same limits. |
+
+## The audit trail, under an independent test
+
+The five changes under "The audit trail takes indexes" were read by someone else, and are as strict as before. These further ones are not yet checked by anyone else.
+
+| test | change | why |
+| --- | --- | --- |
+| The simulator's check of events | An event that is optional, as an abort's is, becomes due only once a change's event follows the command. A report of rejections no longer makes it so. | The check was wrong: it demanded an abort's event of any step of a transaction that such a report followed in its frame. |
+| The simulator's readers of the whole log | Two in three of those that skip nothing must now be told of each event's index. | Stricter. |
+| `TestEachLanguageOutlastsItsToken` | It offers the expired token before the job starts, and not after. | The same assertions. The job shares the token's file, so a read that it began just then was rightly refused, and ended it. |
+| The rounds of test/promises | Where they took the final log's length for its end, they add the trail's. | The same without security. With it, "kept at least all" had become looser by the trail's length. |
+| The audit of `tideline bench` | An index that the cluster reports as an event's counts as filled. | Any other gap still fails. |

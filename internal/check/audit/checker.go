@@ -4,6 +4,9 @@ import (
 	"tideline/internal/core/wire"
 )
 
+// Withheld is the stream of an Entry that has only an index, at which the cluster has said that it keeps an event of its audit trail.
+const Withheld = "\x00withheld"
+
 // Scope is the part of the log that the histories account for. The zero Scope is all of it.
 type Scope struct {
 	// From is the first index that the checker will be shown. No read may start before it.
@@ -92,7 +95,7 @@ func (c *Checker) NextBrief(entry *Brief) {
 	}
 	// In a log that has been rescued a new stream begins at the floor, which no index is below.
 	beginsAtFloor := wire.Adjoins(0, entry.Offset) && uint64(entry.Offset) <= uint64(entry.Index)
-	if entry.Offset != in.next && !(in.tally.Count == 0 && (in.foreign || beginsAtFloor)) {
+	if entry.Offset != in.next && entry.Stream != Withheld && !(in.tally.Count == 0 && (in.foreign || beginsAtFloor)) {
 		c.verdict.fail(Dense, "index %d has offset %d of stream %q, where %d should be",
 			entry.Index, entry.Offset, entry.Stream, in.next)
 	}
@@ -122,7 +125,7 @@ func (c *Checker) Finish(copies ...*Read) Verdict {
 func (c *Checker) stream(name string) *stream {
 	found := c.streams[name]
 	if found == nil {
-		found = &stream{name: name, foreign: c.scope.Foreign != nil && c.scope.Foreign(name)}
+		found = &stream{name: name, foreign: name == Withheld || c.scope.Foreign != nil && c.scope.Foreign(name)}
 		c.streams[name] = found
 	}
 	return found

@@ -78,7 +78,7 @@ func (r *Read) follow(entry *Entry) *Violation {
 		return violation(OneOrder, "%s got index %d when it had everything before %d", r.Name, entry.Index, r.Next)
 	case entry.Index > r.Next && !wire.Adjoins(r.Next, entry.Index) && len(r.Streams) == 0:
 		return violation(OneOrder, "%s got index %d instead of %d", r.Name, entry.Index, r.Next)
-	case !wire.Adjoins(r.Offset, entry.Offset):
+	case !wire.Adjoins(r.Offset, entry.Offset) && entry.Stream != Withheld:
 		return violation(OneOrder, "%s got offset %d of stream %q, at index %d, instead of offset %d",
 			r.Name, entry.Offset, entry.Stream, entry.Index, r.Offset)
 	}

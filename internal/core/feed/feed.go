@@ -345,9 +345,12 @@ func (f *Feed) send(r *read, entries wire.Entries) {
 	if r.stripe { // Or its client would go through a leap stripe by stripe.
 		entries.Next = f.state.Rescues.Skip(entries.Next)
 	}
-	hasNews := r.applyFilter(&entries)
+	trail := r.applyFilter(&entries)
 	gone := f.withholdRemoved(r, &entries)
-	hasNews = gone == nil && (hasNews || !r.started)
+	if trail != nil && r.skipsDeleted { // Only a reader that has asked to hear of removals sets that.
+		entries.AccountForTrail(trail)
+	}
+	hasNews := gone == nil && (trail != nil || !r.started)
 	if entries.Size() > 0 || len(entries.Removed) > 0 || hasNews || entries.Done() || gone == nil && r.owesProgress(f.now, entries.Next) {
 		if r.started {
 			entries.From, entries.Before = r.told, nil

@@ -13,17 +13,18 @@ import (
 //
 // Unless it has a narrowing, a read of a prefix goes through the whole log, and so costs the replica what a read of that does, less the sending.
 //
-// It reports whether a read of everything has passed some of the audit trail. That is told at once, since it expects no gap at the end.
-func (r *read) applyFilter(entries *wire.Entries) (hasPassedTrail bool) {
+// It returns the batches of the audit trail that a read of everything has passed. That is told at once, since it expects no gap at the end.
+func (r *read) applyFilter(entries *wire.Entries) (trail []wire.Delivery) {
 	if !r.wholeLog {
-		return false
+		return nil
 	}
 	if r.filter != (wire.Filter{}) {
 		entries.Lend(slices.DeleteFunc(entries.Lent(), func(delivery wire.Delivery) bool { return !r.filter.TakesUnnamed(delivery.Stream) }))
-	} else if hasPassedTrail = slices.ContainsFunc(entries.Lent(), wire.Delivery.IsAudit); hasPassedTrail {
+	} else if slices.ContainsFunc(entries.Lent(), wire.Delivery.IsAudit) {
+		trail = slices.DeleteFunc(slices.Clone(entries.Lent()), func(delivery wire.Delivery) bool { return !delivery.IsAudit() })
 		entries.Lend(slices.DeleteFunc(slices.Clone(entries.Lent()), wire.Delivery.IsAudit))
 	}
-	return hasPassedTrail
+	return trail
 }
 
 // ignores reports whether a stream that the read has subscribed to is of another shard.

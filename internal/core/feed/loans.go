@@ -26,7 +26,7 @@ func (f *Feed) lend(r *read, justSent int) {
 	lent := &fanout.Read{
 		Loan: r.loan, Connection: r.reader.connection, User: r.reader.User, ID: r.id, Filter: r.filter,
 		End: f.state.Entries(), From: wire.Index(r.from), Until: r.until, Told: r.told, Stripe: r.stripe,
-		Credit: r.credit, WantsProofs: r.reader.wantsProofs, JustSent: justSent, Polled: r.polled,
+		Credit: r.credit, WantsProofs: r.reader.wantsProofs, JustSent: justSent, Polled: r.polled, AccountsForTrail: r.skipsDeleted,
 	}
 	for _, s := range r.subscriptions {
 		if s.stream != "" {

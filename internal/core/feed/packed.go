@@ -192,7 +192,7 @@ func (p *pull) noteLosses(losses []packs.Loss, from wire.Index) {
 		removal := wire.Removal{From: max(from, loss.From), Until: loss.Until, Cause: wire.CauseTrimmed}
 		switch {
 		case loss.Until <= from || !loss.Concerns(p.filter):
-		case loss.IsSuperseded:
+		case loss.StopsNoRead():
 			superseded.From, superseded.Until = min(superseded.From, removal.From), max(superseded.Until, removal.Until)
 		default:
 			p.removed = append(p.removed, p.judgeLoss(loss, removal)...)

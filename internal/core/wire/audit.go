@@ -1,10 +1,35 @@
 package wire
 
+import (
+	"cmp"
+	"slices"
+)
+
 // AuditStream has the audit trail, which package trail describes. Only the leader appends to it, and only a read that names it is sent it.
 const AuditStream = "__tideline_audit"
 
 // AuditFormat is the first in which a cluster with users keeps a trail. The release before would show it to any reader of the whole log.
 const AuditFormat Format = 9
+
+// AccountForTrail tells a read of the whole log which indexes the events among some batches took, so that it can tell those from a loss.
+// They go as superseded entries do, which every release's clients pass over.
+func (e *Entries) AccountForTrail(batches []Delivery) {
+	for _, batch := range batches {
+		from, until := max(batch.Index, e.From), min(batch.Index+Index(batch.Batch.Count()), e.Next)
+		if !batch.IsAudit() || from >= until {
+			continue
+		}
+		if last := len(e.Removed) - 1; last >= 0 && e.Removed[last].IsOfTrail() && e.Removed[last].Until == from {
+			e.Removed[last].Until = until
+		} else {
+			e.Removed = append(e.Removed, Removal{Stream: AuditStream, From: from, Until: until, Cause: CauseSuperseded})
+		}
+	}
+	slices.SortStableFunc(e.Removed, func(a, b Removal) int { return cmp.Compare(a.From, b.From) })
+}
+
+// IsOfTrail reports whether AccountForTrail made it. The trail is never compacted.
+func (r Removal) IsOfTrail() bool { return r.Stream == AuditStream && r.Cause == CauseSuperseded }
 
 // Source is where a request came from. It is never changed in place.
 type Source struct {

@@ -230,7 +230,15 @@ func (u *trimmer) read(then func()) {
 // still holds the read to every index.
 func (r *read) removedEntries(entries *wire.Entries) (removed []audit.Entry) {
 	r.since = cmp.Or(r.since, entries.Since)
+	var events []audit.Entry
 	for _, removal := range entries.Removed {
+		if removal.IsOfTrail() {
+			some := r.Ledger.Events(removal.From, removal.Until)
+			if events = append(events, some...); !r.request.SkipDeleted || len(some) != int(removal.Until-removal.From) {
+				r.wrong("read %+v and was told of events at %+v", r.request, removal)
+			}
+			continue
+		}
 		some, justified := r.Ledger.RemovedEntries(removal)
 		if !justified || !r.request.SkipRemoved && r.request.Origin != wire.FromOldest && removal.Cause != wire.CauseSuperseded {
 			r.wrong("read %+v and was taken over %+v", r.request, removal)
@@ -241,7 +249,9 @@ func (r *read) removedEntries(entries *wire.Entries) (removed []audit.Entry) {
 		}
 		removed = append(removed, some...)
 	}
-	if len(r.request.Streams) == 0 { // It passes the audit trail without a word.
+	if r.request.SkipDeleted {
+		removed = append(removed, events...)
+	} else if len(r.request.Streams) == 0 { // It passes the audit trail without a word.
 		removed = slices.DeleteFunc(removed, func(entry audit.Entry) bool { return entry.Stream == wire.AuditStream })
 		removed = append(removed, r.Ledger.Events(entries.From, entries.Next)...)
 	}

@@ -107,12 +107,13 @@ func (n *native) Connect(place Placement) Client {
 	}
 	log, err := client.New(config)
 	assert.That(err == nil, "addresses that suited one client suit the next")
-	return &nativeClient{log: log}
+	return &nativeClient{log: log, hasTrail: config.TLS != nil || config.User != ""}
 }
 
 type nativeClient struct {
-	log     *client.Client
-	records []client.Record // Reused from one append to the next.
+	log      *client.Client
+	records  []client.Record // Reused from one append to the next.
+	hasTrail bool
 }
 
 // Greet asks a harmless question that only the leader can answer.
@@ -169,10 +170,14 @@ func (c *nativeClient) Open(ctx context.Context, query Query) (Reader, error) {
 	if query.From == audit.Anywhere {
 		from = client.AtEnd()
 	}
-	reader, err := c.log.Open(ctx, client.Query{
+	asked := client.Query{
 		Streams: query.Streams, From: from, Until: uint64(query.Until), Linearizable: query.Linearizable,
 		Follow: query.Until == 0 && !query.Linearizable, Node: int(query.Replica),
-	})
+	}
+	if c.hasTrail && len(query.Streams) == 0 {
+		return openAroundTrail(ctx, c.log, asked)
+	}
+	reader, err := c.log.Open(ctx, asked)
 	if err != nil {
 		return nil, err
 	}

@@ -30,7 +30,7 @@ An entry must take an index, because every stream's tree is ordered by index.
 | **Send it only to a read that names it.** | Gaps in the indexes, which the protocol and every client already allow for, since prefixes, compaction and rescues leave some. |
 
 The last needs no rights below the session, so relays and edges needed no change. A reader is told at once when it has passed an event, or a Kafka consumer of `_all` would show a lag of one for ever.
-`tideline bench` audits the whole log for dense indexes, so an event during a run fails that audit.
+A silent gap cannot be told from a loss, as `tideline bench`'s own audit showed. So a reader that asks to hear of removals [is told of events' indexes too](../../reviews/the-trail-and-listeners-under-test.md#gaps-in-the-indexes).
 
 ## Full disks
 

@@ -375,6 +375,9 @@ func (s *Stage) serve(r *read) {
 	default:
 		entries.Lend(batches)
 	}
+	if passesTrail && r.AccountsForTrail {
+		entries.AccountForTrail(batches)
+	}
 	size := entries.Size()
 	if !fits || r.Credit <= 0 || int64(size) > r.Credit && entries.LentBatches() > 1 {
 		s.giveBack(r)

@@ -70,6 +70,8 @@ type Read struct {
 	Polled      bool
 	Credit      int64
 	WantsProofs bool
+	// AccountsForTrail is for a reader that has asked to hear of removals. See wire.Entries.AccountForTrail.
+	AccountsForTrail bool
 	// JustSent is the size of a message that it has had in this turn, which earns it a rest.
 	JustSent int
 }

@@ -22,12 +22,17 @@ type Loss struct {
 	IsVague bool
 }
 
+// StopsNoRead holds for a trim of the audit trail too, since no read that meets a Loss would have been sent those entries.
+func (l Loss) StopsNoRead() bool {
+	return l.IsSuperseded || l.Stream == wire.AuditStream && !l.IsPrefix
+}
+
 // Concerns reports whether a filter may take any of the entries.
 func (l *Loss) Concerns(filter wire.Filter) bool {
 	if l.IsPrefix {
 		return strings.HasPrefix(l.Stream, filter.Prefix) || strings.HasPrefix(filter.Prefix, l.Stream)
 	}
-	return filter.Takes(l.Stream)
+	return filter == wire.Filter{} || filter.TakesUnnamed(l.Stream)
 }
 
 // lossList is those of one pack, in the order of their From.
@@ -99,12 +104,12 @@ type LossReader struct {
 func (r *LossReader) turnTo(pack *storedLosses) (err error) {
 	if pack != r.pack && pack != nil {
 		r.ahead, err = pack.decode()
-		r.pack, r.open, r.hasSuperseded = pack, nil, slices.ContainsFunc(r.ahead, func(l Loss) bool { return l.IsSuperseded })
+		r.pack, r.open, r.hasSuperseded = pack, nil, slices.ContainsFunc(r.ahead, Loss.StopsNoRead)
 	}
 	return err
 }
 
-// MayBeSuperseded reports whether compaction may have taken any of a gap. Unlike In, it costs little for each further gap of a pack.
+// MayBeSuperseded reports whether any loss of a gap may stop no read. Unlike In, it costs little for each further gap of a pack.
 func (r *LossReader) MayBeSuperseded(gap Item) bool {
 	if r.turnTo(gap.losses) != nil {
 		r.pack = nil // So that In meets the error too.

@@ -129,7 +129,7 @@ func (s *eventStream) add(entries *wire.Entries) error {
 	if s.request.Method == http.MethodHead {
 		return errEnough
 	}
-	for _, removed := range slices.Concat(entries.Before, entries.Removed) {
+	for _, removed := range s.toTell(slices.Concat(entries.Before, entries.Removed)) {
 		s.part.WriteString("event: removed\ndata: ")
 		appendJSON(&s.part, removal{removed.Stream, removed.From, removed.Until})
 		s.part.WriteString("\n")

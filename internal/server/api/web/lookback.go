@@ -84,7 +84,7 @@ func (l *listing) fillBackward(request *wire.ReadRequest) (err error) {
 		if err == nil {
 			l.next = page.From
 		}
-		l.removed.span(page.Removed.Within(l.next, page.Until))
+		l.removed.span(l.toTell(page.Removed.Within(l.next, page.Until)))
 		return err == nil
 	})
 	if failure := s.search(walk); failure != nil || err != nil {

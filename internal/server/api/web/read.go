@@ -61,7 +61,7 @@ func (v *visit) readRequest() (*wire.ReadRequest, *move, error) {
 		startAt(wire.FromEnd, new(uint64))
 	}
 	request.SkipRemoved = orZero(optional(v, "skip_removed", asFlag))
-	request.SkipDeleted = request.SkipRemoved
+	request.SkipDeleted, v.skipsRemoved = request.SkipRemoved, request.SkipRemoved
 	moved, err := v.startAtCursor(request)
 	request.SkipRemoved = request.SkipsRemoved() // A Last-Event-ID may change the origin.
 	return request, moved, err
@@ -305,7 +305,7 @@ func (l *listing) add(entries *wire.Entries) error {
 		}
 		return l.put(entry)
 	})
-	l.removed.span(slices.Concat(entries.Before.Within(0, l.until), entries.Removed.Within(0, l.next)))
+	l.removed.span(slices.Concat(entries.Before.Within(0, l.until), l.toTell(entries.Removed.Within(0, l.next))))
 	if err == nil && (l.left == 0 && l.start.isPassed() || entries.Next >= l.until) {
 		return errEnough
 	}

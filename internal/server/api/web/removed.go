@@ -1,6 +1,10 @@
 package web
 
-import "tideline/internal/core/wire"
+import (
+	"slices"
+
+	"tideline/internal/core/wire"
+)
 
 // removedTrailer takes the place of "removed" in a response that is not one JSON object. It is also a header, if the response is short.
 const removedTrailer = "Tideline-Removed"
@@ -10,6 +14,14 @@ type removal struct {
 	Stream string     `json:"stream,omitempty"`
 	From   wire.Index `json:"from"`
 	Until  wire.Index `json:"until"`
+}
+
+// toTell leaves out the audit trail's indexes without skip_removed, since such a client may take any removal for a loss. It changes its argument.
+func (v *visit) toTell(removals wire.Removals) wire.Removals {
+	if v.skipsRemoved {
+		return removals
+	}
+	return slices.DeleteFunc(removals, wire.Removal.IsOfTrail)
 }
 
 // span widens the range to take in some more. One range for a whole listing keeps its memory bounded.

@@ -37,9 +37,10 @@ type visit struct {
 	control  *http.ResponseController
 	ctx      context.Context // See outlastHangUp.
 
-	answerType string      // What Accept chose.
-	answering  atomic.Bool // The status has been written.
-	appending  appendTerms
+	answerType   string      // What Accept chose.
+	answering    atomic.Bool // The status has been written.
+	appending    appendTerms
+	skipsRemoved bool // It has asked to in so many words.
 
 	unread  url.Values // The parameters that no handler has asked for.
 	mistake error      // The first thing that was wrong with those that one did.
