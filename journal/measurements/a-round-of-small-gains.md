@@ -1,8 +1,22 @@
 # A round of small gains, and the hand-offs that cost nothing
 
-**Current.** Of two dozen changes, each timed alone, six were kept. No design with far fewer hand-offs was found.
+**Current.** Of two dozen changes, each timed alone, six were kept. Within one run they add up to about 0.8 ms of the median and 2 of the p99. **Separate audited runs have not confirmed that, and every goal but that of positions.toml is still missed.** No design with far fewer hand-offs was found.
 
 2027-01-10. It follows [the rest of the wait](the-rest-of-the-wait.md). Waits are p50 / p99 in ms. Five replicas and the load shared a 32-vCPU EPYC VM, with the data on tmpfs and `--sync-ms 2`.
+
+## As landed
+
+Audited runs of 15 s in turn, on memory that had been touched. Before is `97fec881`. The floor had 4.4 / 5.4 and 4.4 / 5.5. The host's share decides more than the code does.
+
+| | append | withheld | replicas' cores | generator's |
+| --- | --- | --- | --- | --- |
+| before | 10.7 / 22.8; 7.4 / 13.8; 10.4 / 21.4 | 3.3; 0.1; 2.9 | 13.2; 14.2; 13.4 | 10.0; 10.5; 10.2 |
+| after | 9.0 / 20.8; 8.8 / 17.8; 7.2 / 13.5 | 2.0; 2.5; 0.6 | 13.8; 13.7; 14.0 | 10.1; 9.9; 10.1 |
+
+**One minute on a fresh VM had 8.2 / 22.4 on 15.5 cores, with 0.2 withheld.** The old code was not run beside it. On other hosts 0.2.0 had 6.7 / 11.2 and 6.9 / 11.6, on 14.2 cores. So it may be the host, the other changes since 0.2.0, or these: they were timed well only on touched memory.
+
+The other loads followed on that VM, and are in [performance.md](../../docs/performance.md#other-loads). 0.2.0's, on other hosts, were 3.7 / 6.0 for a lone client, 8.9 / 15.2 with a follower down, 9.4 / 22.5 with TLS, 10.2 / 23.9 with Kafka, 10.9 / 80 in bursts and 13 / 31 for positions.
+**TLS, at 18.6 / 50, and Kafka, at 12.6 / 53, were far worse,** with 1.2 and 0.6 cores withheld. A quiet failover run of 0.2.0 paused producers for 54, 121, 620, 643 and 119 ms.
 
 ## The method
 
@@ -10,7 +24,7 @@ Each change is smaller than the difference between two runs. So [a throwaway bui
 over 170 spells gave each one's effect. **Those runs have no audit.** An effect under two standard errors is noise.
 
 **A fresh VM pays for the first touch of each page.** The archive grows by 150 MB a second in tmpfs, and its copying took 0.66 cores on memory that the VM had never used, against 0.11 on memory that it had.
-The first two contests ran on fresh VMs, lost 1.8 cores to the host, and had standard errors of 0.3 to 0.4 ms. The next two first filled 40 GB of tmpfs and emptied it, lost 0.5, and had 0.08. They were other hosts too, so I only infer the cause.
+The first two contests ran on fresh VMs, lost 1.8 cores to the host, and had standard errors of 0.3 to 0.4 ms. The next two first filled 40 GB of tmpfs and emptied it, lost 0.5, and had 0.08. But they were other hosts too, and the runs above lost up to 3.3 cores on touched memory.
 
 ## Each change alone
 
