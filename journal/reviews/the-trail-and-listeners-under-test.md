@@ -39,6 +39,11 @@ By the code, jobs and cursors need nothing, since an idle job moves its cursor t
 - On five full disks a member was added and removed, a user added and a stream trimmed, each with one event. A removal that was not made had none.
 - Nine bad configs were each refused at the start, by name. A client's own certificate is taken as an authority.
 
+## The secure rounds of the promises
+
+Eight of the 17 ran, at a tenth of the load, while 150 to 400 threads waited for 32 cores. Six held. `access` on seed 118679 broke P13 by a mistake of the judge's: an event was the first to reach a waiting read's time, and the judge demanded the three earlier entries behind it.
+`consumers` on that seed broke P5: appends took up to 8 s to resume after a power cut of every node, and the recorder itself had stalled just before. That is not traced, and was not run again.
+
 ## Not tried
 
 A rolling upgrade with a user's stream of the trail's name, a trim of the trail in the simulator, striped reads across events on real processes, and the chart.
