@@ -189,6 +189,7 @@ func (u *Uplink) findSource() {
 	}
 	switch grade := u.grade(offer); {
 	case grade == leading && t.now-u.sparedAt <= t.timers.ElectionTimeout+t.tourPause():
+	case grade == leading && t.now-offer.metAt < t.tourPause()/2: // When followers are busy with relays, the leader answers first.
 	case grade > nearRelay && waited < patience, isStale(offer):
 	default:
 		u.follow(offer)

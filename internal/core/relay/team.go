@@ -20,6 +20,10 @@ const (
 	dealtBytes = 32 << 10
 	// teamWindows is the most of the usual windows that a member may have unacknowledged, since it takes nothing while one passer is late.
 	teamWindows = 4
+	// The windows for new frames and for a backlog are these parts of a tour or two of the log. New frames may queue behind a backlog.
+	newsShare, backlogShare = 2, 8
+	// These parts of the log may be sent past a shunned passer, and dealt again.
+	spareShare, againShare = 4, 16
 	// leastWindowBytes lets a member catch up while the log is quiet.
 	leastWindowBytes = 256 << 10
 	// quietShare is the part of a window that, in a tour or two, is too little to be worth the connections between members.
@@ -38,6 +42,9 @@ type team struct {
 	measuredTo  wire.Position
 	// spareBytes is how much more it may itself send to members that shun their passer. In an overload many do, for no good reason.
 	spareBytes int
+	// againBytes is how much more it may deal again on mere suspicion. That costs the team as much as the first time, so on full links
+	// each repeat would make another passer late.
+	againBytes int
 	halvedAt   time.Duration
 }
 
@@ -46,6 +53,9 @@ type membership struct {
 	// hands is what has been dealt to it and not yet taken, in order.
 	hands []hand
 	load  int // What it has lately had to send, beyond what the least loaded has.
+	// Unless earlyAfter is 0, the frames from there to earlyLast have been dealt to it ahead of a gap, which begins at next.
+	earlyAfter wire.Position
+	earlyLast  wire.LogID
 	// introduced is the members whose addresses it has been given since introducedAt.
 	introduced   []wire.NodeID
 	introducedAt time.Duration
@@ -89,57 +99,115 @@ func (m *team) hasGivenKeyTo(v *visitor) bool {
 	return m.key != 0 && m.mayJoin(v)
 }
 
-// deal sends the members what they lack. Those that have been sent the same go on together, the furthest behind first, so that
-// they merge with the next. Those between get a trickle meanwhile: if all shared what the link has to spare, none would gain on the log.
+// deal sends the members what they lack.
 func (m *team) deal() {
-	members := m.members[:0]
+	m.members = m.members[:0]
+	var front wire.LogID
 	for _, v := range m.tree.visitors {
 		if m.has(v) && v.Taken.End >= m.tree.host.CacheStart() && !m.tree.host.Contradicts(v.Taken) {
-			members = append(members, v)
+			m.members = append(m.members, v)
+			if v.closeGap(); v.reach().End >= front.End {
+				front = v.reach()
+			}
 		}
 	}
-	if m.members = members; len(members) > 0 {
+	if len(m.members) > 0 {
 		m.measure()
-	}
-	slices.SortStableFunc(members, func(a, b *visitor) int { return cmp.Compare(a.next.End, b.next.End) })
-	for isCatchingUp := false; len(members) > 0; {
-		level := 1
-		for level < len(members) && members[level].next == members[0].next {
-			level++
-		}
-		until := m.tree.host.Commit().End
-		if level < len(members) {
-			until = min(until, members[level].next.End)
-		}
-		areBehind, window := level < len(members), m.window()
-		if areBehind && isCatchingUp {
-			window = 1
-		}
-		takers := m.takersAmong(members[:level], areBehind, window)
-		var frames []wire.Frame
-		if len(takers) > 0 && takers[0].next.End < until {
-			frames = m.tree.host.FramesAfter(takers[0].next, min(dealtBytes, m.tree.host.BytesBetween(takers[0].next.End, until)))
-		}
-		if len(frames) == 0 {
-			isCatchingUp = isCatchingUp || slices.ContainsFunc(members[:level], func(v *visitor) bool { return !m.crawls(v) })
-			members = members[level:]
-			continue
-		}
-		m.dealFrames(frames, takers)
-		slices.SortStableFunc(members, func(a, b *visitor) int { return cmp.Compare(a.next.End, b.next.End) })
+		m.dealBacklogs(m.dealNews(front))
 	}
 }
 
-// takersAmong is those of some level members that are to be sent more now. They go at the pace of the fastest, and one is left out
+// dealNews goes on from the furthest frame that has been dealt, at the pace of the fastest member, and returns how far it got.
+//
+// Late members are dealt these frames too, which costs the source nothing, and hold them. So a backlog does not grow, and any spare
+// capacity clears it. If they had to overtake the log instead, the source would need room for it more than twice.
+func (m *team) dealNews(front wire.LogID) wire.LogID {
+	host := m.tree.host
+	for front.End < host.Commit().End {
+		var takers []*visitor
+		mayGoOn := false
+		for _, v := range m.members {
+			if ahead := host.BytesBetween(v.Taken.End, front.End); ahead < teamWindows*m.tree.config.WindowBytes && (v.reach() == front || !v.hasGap()) {
+				takers, mayGoOn = append(takers, v), mayGoOn || ahead < m.window(newsShare)
+			}
+		}
+		if !mayGoOn {
+			break
+		}
+		frames := host.FramesAfter(front, dealtBytes)
+		if len(frames) == 0 {
+			break
+		}
+		front = m.dealFrames(frames, takers)
+	}
+	return front
+}
+
+// dealBacklogs fills the gaps of late members. Those that have been sent the same go on together, and one such group at a time.
+// The others get a trickle, so that they do not give the source up.
+func (m *team) dealBacklogs(front wire.LogID) {
+	t := m.tree
+	var late []*visitor
+	for _, v := range m.members {
+		if v.next.End < front.End {
+			late = append(late, v)
+		}
+	}
+	for len(late) > 0 {
+		slices.SortStableFunc(late, func(a, b *visitor) int { return cmp.Compare(a.next.End, b.next.End) })
+		from, until, level := late[0].next, front.End, 0
+		for ; level < len(late) && late[level].next == from; level++ {
+			until = min(until, late[level].gapEnd(front))
+		}
+		if level < len(late) {
+			until = min(until, late[level].next.End)
+		}
+		var frames []wire.Frame
+		takers := m.takersAmong(late[:level], m.mayCatchUp(late[0], front))
+		if len(takers) > 0 && from.End < until {
+			frames = t.host.FramesAfter(from, min(dealtBytes, t.host.BytesBetween(from.End, until)))
+		}
+		if len(frames) == 0 {
+			late = late[level:]
+			continue
+		}
+		m.dealFrames(frames, takers)
+		late = slices.DeleteFunc(late, func(v *visitor) bool { return v.next.End >= front.End })
+	}
+}
+
+// mayCatchUp reports whether it is the turn of a late member's group. The one that lacks the least goes first, since it is the likeliest
+// to have readers. But it waits for any that are only a little further behind, so that they go on together.
+func (m *team) mayCatchUp(v *visitor, front wire.LogID) bool {
+	var nearest *visitor
+	awaitsTurn := func(other *visitor) bool { return other.next.End < front.End && !m.crawls(other) }
+	for _, other := range m.members {
+		if awaitsTurn(other) && (nearest == nil || other.next.End > nearest.next.End) {
+			nearest = other
+		}
+	}
+	if nearest == nil {
+		return true
+	}
+	between := m.tree.host.BytesBetween
+	isNear := func(other *visitor) bool {
+		return between(other.next.End, nearest.next.End) <= max(between(nearest.next.End, nearest.gapEnd(front)), m.window(backlogShare))
+	}
+	goesFirst := func(other *visitor) bool { return awaitsTurn(other) && other.next.End < v.next.End && isNear(other) }
+	return isNear(v) && !slices.ContainsFunc(m.members, goesFirst)
+}
+
+// takersAmong is those of a late group that are to be sent more now. They go at the pace of the fastest, and one is left out
 // only if it is far behind that. Otherwise a full link would part them, as each one's window opened at another time.
 //
-// Newcomers that are behind wait for a moment, since a dead relay's children all come at once, and lack the same.
-func (m *team) takersAmong(level []*visitor, areBehind bool, window int) (takers []*visitor) {
+// Newcomers wait for a moment, since a dead relay's children all come at once, and lack the same.
+func (m *team) takersAmong(group []*visitor, hasTurn bool) (takers []*visitor) {
 	t, mayGoOn := m.tree, false
-	for _, v := range level {
-		if ahead := t.host.BytesBetween(v.Taken.End, v.next.End); ahead < 2*m.window() {
+	for _, v := range group {
+		if ahead := t.host.BytesBetween(v.Taken.End, v.next.End); ahead < 2*m.window(newsShare) {
 			takers = append(takers, v)
-			mayGoOn = mayGoOn || ahead < window && (!areBehind || t.now-v.startedAt >= t.timers.Heartbeat/2)
+			isStarved := ahead == 0 && t.now-max(v.movedAt, v.startedAt) >= 2*t.visitPause()
+			mayGoOn = mayGoOn || isStarved || hasTurn && ahead < m.window(backlogShare) && t.now-v.startedAt >= t.timers.Heartbeat/2
 		}
 	}
 	if !mayGoOn {
@@ -150,23 +218,57 @@ func (m *team) takersAmong(level []*visitor, areBehind bool, window int) (takers
 
 // window is a fraction of a second of the log, whatever its rate. A backlog that was sent at once would hold up all else on the link for
 // seconds. Relays would then leave, and each be sent its backlog again elsewhere.
-func (m *team) window() int {
+func (m *team) window(share int) int {
 	usual := m.tree.config.WindowBytes
-	return min(max(m.recentBytes/2, min(usual, leastWindowBytes)), teamWindows*usual/2)
+	return min(max(m.recentBytes/share, min(usual, leastWindowBytes)), teamWindows*usual/2)
 }
 
 // crawls reports whether a member has long failed to take what it was sent.
 func (m *team) crawls(v *visitor) bool {
-	return len(v.hands) > 0 && m.tree.now-v.hands[0].dealtAt > 2*m.tree.timers.ElectionTimeout
+	return v.Taken.End < v.next.End && len(v.hands) > 0 && m.tree.now-v.hands[0].dealtAt > 2*m.tree.timers.ElectionTimeout
 }
 
-func (m *team) dealFrames(frames []wire.Frame, takers []*visitor) {
+// dealFrames returns where they end.
+func (m *team) dealFrames(frames []wire.Frame, takers []*visitor) wire.LogID {
 	after, last := frames[0].After(), frames[len(frames)-1].LogID()
 	for _, v := range takers {
-		v.hands, v.next = append(v.hands, hand{after: after, last: last}), last
+		at, _ := v.findHand(last.End)
+		v.hands = slices.Insert(v.hands, at, hand{after: after, last: last})
+		switch {
+		case v.next == after:
+			v.next = last
+			v.closeGap()
+		case v.hasGap():
+			v.earlyLast = last
+		default:
+			v.earlyAfter, v.earlyLast = after.End, last
+		}
 	}
 	m.route(frames, takers, m.recentBytes > m.tree.config.WindowBytes/quietShare)
+	return last
 }
+
+func (v *visitor) hasGap() bool { return v.earlyAfter != 0 }
+
+// closeGap notes whether a member has now been sent all that comes before its early frames.
+func (v *visitor) closeGap() {
+	if v.hasGap() && v.next.End >= v.earlyAfter {
+		if v.earlyAfter = 0; v.earlyLast.End > v.next.End {
+			v.next = v.earlyLast
+		}
+	}
+}
+
+// reach is the end of the furthest frame that a member has been dealt.
+func (v *visitor) reach() wire.LogID {
+	if v.hasGap() {
+		return v.earlyLast
+	}
+	return v.next
+}
+
+// gapEnd is where a late member's backlog ends.
+func (v *visitor) gapEnd(front wire.LogID) wire.Position { return cmp.Or(v.earlyAfter, front.End) }
 
 // route sends frames to the members that have a hand of them: by way of one, if they may be passed.
 func (m *team) route(frames []wire.Frame, takers []*visitor, mayPass bool) {
@@ -176,7 +278,6 @@ func (m *team) route(frames []wire.Frame, takers []*visitor, mayPass bool) {
 		passer = m.choosePasser(takers)
 	}
 	bytes := m.tree.host.BytesBetween(after.End, last.End)
-	m.spareBytes = min(m.spareBytes+bytes/4, max(m.window()/4, bytes))
 	var passTo []wire.Contact
 	for _, v := range takers {
 		dealt := v.handEnding(last.End)
@@ -200,11 +301,15 @@ func (m *team) route(frames []wire.Frame, takers []*visitor, mayPass bool) {
 
 // handEnding is nil if the member has no such hand.
 func (v *visitor) handEnding(end wire.Position) *hand {
-	at, found := slices.BinarySearchFunc(v.hands, end, func(h hand, end wire.Position) int { return cmp.Compare(h.last.End, end) })
+	at, found := v.findHand(end)
 	if !found {
 		return nil
 	}
 	return &v.hands[at]
+}
+
+func (v *visitor) findHand(end wire.Position) (at int, found bool) {
+	return slices.BinarySearchFunc(v.hands, end, func(h hand, end wire.Position) int { return cmp.Compare(h.last.End, end) })
 }
 
 func (m *team) sendFrames(v *visitor, after wire.LogID, frames []wire.Frame, passTo []wire.Contact) {
@@ -224,15 +329,23 @@ func (m *team) measure() {
 	}
 	commit := t.host.Commit().End
 	if m.measuredTo >= t.host.CacheStart() && m.measuredTo != 0 {
-		m.recentBytes += t.host.BytesBetween(m.measuredTo, commit)
+		bytes := t.host.BytesBetween(m.measuredTo, commit)
+		m.recentBytes += bytes
+		m.spareBytes = min(m.spareBytes+bytes/spareShare, max(m.window(backlogShare), bytes))
+		m.againBytes = min(m.againBytes+bytes/againShare, m.window(backlogShare))
 	}
 	m.measuredTo = commit
 }
 
 // choosePasser takes the least loaded of those that seem sound. It takes one even if none does: in an overload all seem slow, and
-// the source could least of all afford to send to each.
+// the source could least of all afford to send to each. A late member's frames queue behind its backlog, so it is spared if few are late.
 func (m *team) choosePasser(takers []*visitor) (passer *visitor) {
-	passerIsSound := false
+	passerIsSound, late := false, 0
+	for _, v := range takers {
+		if v.hasGap() {
+			late++
+		}
+	}
 	for _, v := range takers {
 		shunned := 0
 		for _, other := range takers {
@@ -240,7 +353,7 @@ func (m *team) choosePasser(takers []*visitor) (passer *visitor) {
 				shunned++
 			}
 		}
-		isSound := 2*shunned < len(takers)-1 && !m.isSilent(v)
+		isSound := 2*shunned < len(takers)-1 && !m.isSilent(v) && (!v.hasGap() || 3*late > len(takers))
 		if passer == nil || isSound && !passerIsSound || isSound == passerIsSound && v.load < passer.load {
 			passer, passerIsSound = v, isSound
 		}
@@ -308,6 +421,7 @@ func (m *team) settle(v *visitor) {
 			v.hands[i].via = 0 // The next probe has the member start again.
 		} else {
 			m.tree.board.Trace(notice.FramesDealtAgain)
+			m.againBytes = max(m.againBytes-m.tree.host.BytesBetween(owed.after.End, owed.last.End), -m.window(backlogShare))
 			m.route(frames, m.awaiting(owed), true)
 		}
 	}
@@ -332,12 +446,13 @@ func (m *team) isOverdue(v *visitor) bool {
 	if waited < 3*m.tree.timers.Heartbeat/2 {
 		return false
 	}
-	if later := v.handEnding(v.Beyond); later != nil && waited > 3*m.tree.timers.Heartbeat/2+2*(m.tree.now-later.dealtAt) {
+	passer, later := m.tree.visitor(first.via), v.handEnding(v.Beyond)
+	isOvertaken := later != nil && waited > 3*m.tree.timers.Heartbeat/2+2*(m.tree.now-later.dealtAt)
+	if m.againBytes > 0 && (isOvertaken || v.probeOwed && m.isSilent(passer)) {
 		return true
 	}
-	passer := m.tree.visitor(first.via)
 	sending := time.Duration(len(m.members)*m.tree.host.BytesBetween(first.after.End, first.last.End)) * slowestByte
-	return v.probeOwed && m.isSilent(passer) || m.tree.now-max(v.movedAt, first.dealtAt) > m.tree.timers.ElectionTimeout+sending
+	return v.probeOwed && (passer == nil || !m.tree.isChild(passer)) || m.tree.now-max(v.movedAt, first.dealtAt) > m.tree.timers.ElectionTimeout+sending
 }
 
 // bearGrudge lasts longer each time, since each new try of a bad passer holds the member up. It takes the place of the oldest if a
@@ -356,7 +471,7 @@ func (m *team) bearGrudge(v *visitor, passer wire.NodeID) {
 
 // sentItself is how far the source has itself sent a visitor all that it lacks.
 func (v *visitor) sentItself() wire.LogID {
-	if at := slices.IndexFunc(v.hands, func(h hand) bool { return h.via != 0 }); at >= 0 {
+	if at := slices.IndexFunc(v.hands, func(h hand) bool { return h.via != 0 }); at >= 0 && v.hands[at].after.End < v.next.End {
 		return v.hands[at].after
 	}
 	return v.next

@@ -13,6 +13,7 @@ import (
 // shape is the worst of each cost, over two seconds.
 type shape struct {
 	depth, children        int
+	voterChildren          int
 	voterPeers, relayPeers int
 	voterBytes, relayBytes int // A second.
 	crossings, moves       int
@@ -46,6 +47,9 @@ func (f *forest) checkShape() (s shape) {
 		}
 		children[source.id()]++
 		s.depth, s.children = max(s.depth, p.uplink.Depth()), max(s.children, children[source.id()])
+		if source.uplink == nil {
+			s.voterChildren = max(s.voterChildren, children[source.id()])
+		}
 		if source.Zone() != p.Zone() {
 			s.crossings++
 		}
@@ -70,7 +74,7 @@ func TestNoNodesCostsGrowWithTheCluster(t *testing.T) {
 		f := newForest(t, 1)
 		f.add(wire.FirstRelay, relays) // All at once.
 		f.run(16 * time.Second)
-		if s := f.checkShape(); s.children > places || s.voterPeers > 16 || s.relayPeers > 5+places || s.voterBytes > 16<<10 || s.relayBytes > places*4<<10 {
+		if s := f.checkShape(); s.children > places || s.voterChildren > usualFanout || s.voterPeers > 16 || s.relayPeers > 5+places || s.voterBytes > 16<<10 || s.relayBytes > places*4<<10 {
 			t.Errorf("with %d relays, some node does too much", relays)
 		}
 	}

@@ -60,6 +60,7 @@ type prospect struct {
 	incarnation wire.Incarnation // 0 until it is first heard.
 	wantedUntil time.Duration
 	heardAt     time.Duration
+	metAt       time.Duration // When it last came into touch.
 	touchUntil  time.Duration // How long it may be assumed that messages pass both ways.
 	visitOwed   bool
 	bypassed    bool          // It was left for its silence, and has not been heard since.
@@ -196,6 +197,9 @@ func (u *Uplink) noteProspect(p *prospect, envelope *wire.Envelope, beacon *wire
 	t := u.tree
 	if beacon.Behind || !u.inTouch(p) {
 		p.steadyAt = t.now + 3*t.tourPause()/2
+	}
+	if !u.inTouch(p) {
+		p.metAt = t.now
 	}
 	if p.incarnation != envelope.FromIncarnation {
 		p.listAt = 0

@@ -18,12 +18,14 @@ func checkEdgesShares(t *testing.T, relays int) {
 	const logMBPerS, readMBPerS = 5, 50
 	run := options(t, parse(t, load), relays, "rack")
 	run.Edges = 8
-	var in, out float64
+	var in, out, toPeers float64
 	result := passes(t, run)
 	for i, edge := range result.Simulated.Nodes[5+relays:] {
 		written := result.Replicas[5+relays+i].Took * logMBPerS // Which it sends on to the replicas.
 		in, out = in+edge.InMBPerS-written, out+edge.OutMBPerS-edge.ToPeersMBPerS
+		toPeers += edge.ToPeersMBPerS
 	}
+	within(t, "the copies of the log that the edges send to each replica", toPeers/logMBPerS/5, 0, 1.3)
 	within(t, "the copies of the log that the edges take in", in/logMBPerS, 0.9, 1.3)
 	within(t, "their share of what is read", out/readMBPerS, 0.9, 1.3)
 }

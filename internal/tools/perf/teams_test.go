@@ -3,7 +3,10 @@ package perf_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+
+	"tideline/internal/tools/bench/report"
 )
 
 // The log is 3.2 MB/s, and each link carries twice that.
@@ -31,5 +34,22 @@ func TestAFrozenTenthOfTheRelaysHoldsUpNoOthersOnLinksWithLittleToSpare(t *testi
 			continue
 		}
 		within(t, fmt.Sprint("the seconds of log that ", relay.ID, " lacked"), float64(relay.GreatestLag)/200, 0, 1)
+	}
+}
+
+// Sources used to deal frames again faster than their links could carry, and no late relay gained on the log.
+func TestRelaysThatReturnLateHoldUpNeitherOthersNorAppends(t *testing.T) {
+	t.Parallel()
+	const fault = "[[faults]]\nat_s = 0.5\ndo = 'pause'\ntarget = 'tenth_of_relays'\nfor_s = 2\n"
+	load := strings.Replace(teamsLoad, "seconds = 2", "seconds = 6", 1) + strings.Repeat(fault, 3)
+	result := passes(t, options(t, parse(t, load), 40, "rack", "network.link_mb_s=8"))
+	within(t, "the appends' p99", result.AppendP99, 0, 500)
+	for _, f := range result.Faults {
+		within(t, "the time that the frozen took to catch up", f.LevelAfter, 1, 8000)
+	}
+	for _, relay := range result.Replicas[5:] {
+		if !slices.ContainsFunc(result.Faults, func(f report.Fault) bool { return slices.Contains(f.Replicas, relay.ID) }) {
+			within(t, fmt.Sprint("the seconds of log that ", relay.ID, " lacked"), float64(relay.GreatestLag)/200, 0, 1)
+		}
 	}
 }
