@@ -1975,3 +1975,10 @@ The five changes under "The audit trail takes indexes" were read by someone else
 | `TestEachLanguageOutlastsItsToken` | It offers the expired token before the job starts, and not after. | The same assertions. The job shares the token's file, so a read that it began just then was rightly refused, and ended it. |
 | The rounds of test/promises | Where they took the final log's length for its end, they add the trail's. | The same without security. With it, "kept at least all" had become looser by the trail's length. |
 | The audit of `tideline bench` | An index that the cluster reports as an event's counts as filled. | Any other gap still fails. |
+## Defaults hold only for topics that were created
+
+| test | change |
+| --- | --- |
+| The ledger's settings | They inherit by the command's flag and birth, as the product now does. |
+| `TestDefaultsHoldForTopicsThatHaveNoSettingOfTheirOwn` | Stricter: a configured, a grown and a revived stream must keep their records too. |
+| `TestEveryMessageSurvivesARoundTrip` | A catalog's `WasImplied` is never encoded. |

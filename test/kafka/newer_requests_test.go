@@ -48,6 +48,33 @@ func TestAFetchByIDGetsOnlyThatLifeOfATopic(t *testing.T) {
 	}
 }
 
+func TestAWaitingFetchByIDIsNotGivenALaterTopicsRecords(t *testing.T) {
+	c := startCluster(t)
+	c.waitAcrossRecreation(0)
+	localtest.Must(t, c.native.DeleteTopic(c.ctx, "t"))
+	c.waitAcrossRecreation(1)
+}
+
+// waitAcrossRecreation takes the offset at which the topic t begins once it is created.
+func (c *cluster) waitAcrossRecreation(start int64) {
+	t := c.t
+	id := localtest.Get(c.createWith("t", -1))(t).ID
+	request, part := kmsg.NewPtrFetchRequest(), kmsg.NewFetchRequestTopicPartition()
+	part.FetchOffset, part.PartitionMaxBytes = start, 1000
+	request.Version, request.MinBytes = 13, 1
+	request.Topics = []kmsg.FetchRequestTopic{{TopicID: id, Partitions: []kmsg.FetchRequestTopicPartition{part}}}
+	broker := c.dial(c.leader())
+	broker.ask(request) // The next needs no search for the name.
+	request.MaxWaitMillis = 20_000
+	broker.send(request)
+	localtest.Must(t, c.native.DeleteTopic(c.ctx, "t"))
+	localtest.Must(t, c.native.CreateTopic(c.ctx, "t", 1, nil))
+	localtest.Get(c.native.Append(c.ctx, client.Record{Stream: "t"}))(t)
+	if answer := broker.receive(request).(*kmsg.FetchResponse).Topics[0].Partitions[0]; len(answer.RecordBatches) > 0 {
+		t.Errorf("at offset %d the old ID got %+v", start, answer)
+	}
+}
+
 func TestToolsNewerRequestsAreAnswered(t *testing.T) {
 	c := startCluster(t)
 	c.createTopic("t", 1)

@@ -93,7 +93,7 @@ func (f *fetcher) begin(x *exchange, request *kmsg.FetchRequest) {
 		f.findNames(x, request, func() { f.refresh(x, request, heeds, true) })
 	case !f.knowsAll(request):
 		f.refresh(x, request, heeds, true)
-	case f.now-f.catalogAt >= catalogLife, f.startsMayHaveRisen():
+	case f.now-f.catalogAt >= catalogLife, f.startsMayHaveRisen(), f.holdsFirstRecords():
 		f.refresh(x, request, heeds, false)
 	default:
 		f.lookUp(x, request, heeds)
@@ -381,7 +381,7 @@ func (f *fetcher) advance(holdingUp bool) (wakeAt time.Duration) {
 	if !ready && bytes < max(1, int(p.request.MinBytes)) && f.now < until {
 		return until
 	}
-	if bytes > 0 && p.request.MinBytes > 1 && p.heeds != f.config.Removals() {
+	if bytes > 0 && (p.request.MinBytes > 1 && p.heeds != f.config.Removals() || f.mayBeOfLaterTopic(p)) {
 		f.beginAgain()
 		return f.advance(holdingUp)
 	}

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -64,6 +65,24 @@ func (f *fetcher) noteIDs(request *kmsg.FetchRequest) {
 			f.namesByID[topic.TopicID] = topic.Topic
 		}
 	}
+}
+
+// mayBeOfLaterTopic reports whether a topic can have been deleted and made again while a fetch by ID waited. Its read follows the
+// stream, and the records that have come would then go out under the old ID. One that has not waited was checked as it began.
+func (f *fetcher) mayBeOfLaterTopic(p *poll) bool {
+	return p.request.Version >= protocol.FirstFetchByID && f.now > p.began && (f.startsMayHaveRisen() || f.holdsFirstRecords())
+}
+
+// holdsFirstRecords reports whether some have come for a partition that had never had any, if topics are named by ID. The deletion
+// of such a topic is no removal.
+func (f *fetcher) holdsFirstRecords() bool {
+	return f.namesByID != nil && slices.ContainsFunc(f.cursors, func(r *cursor) bool {
+		if r.next != 0 || r.waitingBytes == 0 {
+			return false
+		}
+		view := f.topics[r.topic]
+		return view != nil && view.Has(r.number) && view.Ends[r.number] == 0
+	})
 }
 
 // findNames gives each of a request's topics the name that its ID was made from, or leaves it with none.
