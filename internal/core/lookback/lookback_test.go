@@ -21,6 +21,8 @@ type fakeLog struct {
 	lost         wire.Index // Unless it is 0, a read that comes to this index is refused as Gone.
 	reads, bytes int
 	beforeRead   func()
+	afterStart   func() // The read's end is fixed by then.
+	removed      wire.Removals
 }
 
 func (l *fakeLog) add(gap wire.Index, records ...wire.Record) {
@@ -48,6 +50,9 @@ func (l *fakeLog) serve(request *wire.ReadRequest, search Search) (isGone bool) 
 	if request.Origin == wire.FromEnd {
 		from = l.end
 	}
+	if l.afterStart != nil {
+		l.afterStart()
+	}
 	at := sort.Search(len(l.batches), func(i int) bool { return endOf(l.batches[i]) > from })
 	for isFirst := true; isFirst || from < until; isFirst = false {
 		message, first := &wire.Entries{From: from, Next: until, Until: until}, at
@@ -62,6 +67,7 @@ func (l *fakeLog) serve(request *wire.ReadRequest, search Search) (isGone bool) 
 			return true
 		}
 		message.Lend(l.batches[first:at])
+		message.Removed = l.removed.Within(from, message.Next)
 		if l.bytes, from = l.bytes+message.Size(), message.Next; !search.Take(message) {
 			break
 		}
@@ -226,6 +232,28 @@ func TestALookupThatCompactionOvertakesFindsTheNewerValue(t *testing.T) {
 	}
 	if got := l.lookUp(t, NewKeys(new(sync.Mutex), UsualKeys), "k"); string(got) != "new" {
 		t.Errorf("the key, which always had a value, gave %q", got)
+	}
+}
+
+func TestALookupThatCompactionOvertakesAsItCatchesUpGivesNoOlderValue(t *testing.T) {
+	for _, isOldRemembered := range []bool{true, false} {
+		l, keys := new(fakeLog), NewKeys(new(sync.Mutex), UsualKeys)
+		if l.add(0, keyed("other", "")); !isOldRemembered {
+			l.lookUp(t, keys, "k")
+		}
+		if l.add(0, keyed("k", "old")); isOldRemembered { // It stays, being in another partition or already sent.
+			l.lookUp(t, keys, "k")
+		}
+		l.add(0, keyed("k", "acknowledged"))
+		l.afterStart = func() {
+			if len(l.removed) < 2 {
+				l.batches, l.removed = l.batches[:len(l.batches)-1], append(l.removed, wire.Removal{From: l.end - 1, Until: l.end})
+				l.add(0, keyed("k", "new"))
+			}
+		}
+		if got := l.lookUp(t, keys, "k"); string(got) != "new" {
+			t.Errorf("the key gave %q, which was replaced before the lookup began", got)
+		}
 	}
 }
 

@@ -35,7 +35,10 @@ type Lookup struct {
 	walk   *Walk
 	// reached is the index after the latest record that it has seen, or 0.
 	reached wire.Index
-	err     error
+	// mayBeOvertaken says that the last forward read met a removal. Compaction may have taken the key's record from ahead of that
+	// read too, for one beyond its end.
+	mayBeOvertaken bool
+	err            error
 }
 
 // Lookup begins one. Expand is Batch.Expand, in which a door may charge its user.
@@ -54,7 +57,7 @@ func (l *Lookup) Next() *wire.ReadRequest {
 			return request
 		}
 		l.keys.lower(l.topic, hashKey(l.key), l.known.bound, l.reached)
-		if l.stage = checking; l.reached == l.known.bound {
+		if l.stage = checking; l.reached == l.known.bound && !l.mayBeOvertaken {
 			l.stage = done
 		}
 	}
@@ -62,6 +65,7 @@ func (l *Lookup) Next() *wire.ReadRequest {
 		return nil
 	}
 	request := l.model
+	l.mayBeOvertaken = false
 	if request.Origin, request.From = wire.FromIndex, uint64(l.known.until); l.isCold {
 		request.Origin, request.From = wire.FromEnd, wire.OfItsStreams
 	}
@@ -83,7 +87,7 @@ func (l *Lookup) Take(message *wire.Entries) bool {
 	page := &Page{From: message.From, Until: message.Next}
 	if l.err = page.add(message); l.err == nil {
 		l.scan(page)
-		l.known.until = page.Until
+		l.known.until, l.mayBeOvertaken = page.Until, l.mayBeOvertaken || len(page.Removed) > 0
 	}
 	return l.err == nil
 }
@@ -99,7 +103,9 @@ func (l *Lookup) End(isGone bool) bool {
 		return false
 	case l.isCold:
 	case l.stage == checking || l.reached > l.known.bound:
-		l.stage = done
+		if l.stage = done; l.mayBeOvertaken {
+			l.stage = checking
+		}
 	default:
 		l.stage, l.Found, l.reached = walking, nil, 0
 		l.walk = NewWalk(&l.model, 0, l.known.bound, func(page *Page) bool {
