@@ -154,6 +154,34 @@ func TestEachLanguagesCloseRaisesAProducersEarlierFailure(t *testing.T) {
 	})
 }
 
+// Three that shared a link of 2 MB a second all ran out of time, on every try.
+func TestEachLanguagesProducerSendsOneAppendAtATimeOverASlowLink(t *testing.T) {
+	cluster := localtest.Start(t, local.Options{Replicas: 1})
+	inEachLanguage(t, func(t *testing.T, language string) {
+		var answered atomic.Int64
+		door := gateway(t, cluster.Node(1), func(response *http.Response) error {
+			if response.Request.URL.Path != "/v1/append" || response.StatusCode != http.StatusOK {
+				return nil
+			}
+			body, err := io.ReadAll(response.Body)
+			if response.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte("repeat")) {
+				return err
+			}
+			own := answered.Add(1)
+			select {
+			case <-response.Request.Context().Done():
+			case <-time.After(600 * time.Millisecond):
+				if answered.Load() != own && response.Request.Context().Err() == nil {
+					t.Error("an append was saved before the one ahead of it was answered")
+				}
+			}
+			return err
+		})
+		records := call{Do: "produce", Records: one(language, strings.Repeat("x", 100_000)), Times: 100}
+		startDriver(t, language, settings{URLs: door.URL}).expect(t, "saved", records)
+	})
+}
+
 func TestEachLanguagesCloseSavesWhatIsQueuedAndEndsTheRest(t *testing.T) {
 	cluster := localtest.Start(t, local.Options{Replicas: 1})
 	inEachLanguage(t, func(t *testing.T, language string) {

@@ -5,6 +5,8 @@ import { type Encoded, encode, type NewRecord } from "./model.js";
 const batchBytes = 4 << 20;
 const mostWaiting = 4;
 const mostInFlight = 3;
+// Appends share the link, and on a slow one three would all run out of time. So they overlap only after one went this fast.
+const fastBytesPerMillisecond = 8 << 10;
 
 interface Batch {
   entries: Encoded["fields"][];
@@ -19,6 +21,7 @@ export class Producer {
   readonly #watchers: (() => void)[] = [];
   #offered = 0;
   #saved = 0;
+  #window = 1;
   #failure: unknown;
 
   /** It is among the sending while it has records on their way, or a failure that nobody has been told of. */
@@ -78,8 +81,12 @@ export class Producer {
   async #sendBy(begin: (fields: object) => Promise<unknown>): Promise<void> {
     const flights: Promise<number>[] = [];
     for (;;) {
-      for (const { entries } of this.#waiting.splice(0, mostInFlight - flights.length)) {
-        const saving = begin({ entries }).then(() => entries.length);
+      for (const { entries, size } of this.#waiting.splice(0, Math.max(this.#window - flights.length, 0))) {
+        const due = performance.now() + size / fastBytesPerMillisecond;
+        const saving = begin({ entries }).then(() => {
+          this.#window = performance.now() < due ? mostInFlight : 1;
+          return entries.length;
+        });
         saving.catch(() => {}); // Only the first failure is told.
         flights.push(saving);
       }

@@ -40,3 +40,15 @@ All of our own tests passed. [An independent test](../../reviews/three-clients-u
 - **A lone append** goes to a follower, and through a new session and caller in its door, where Go's goes straight to the leader. The shares of those were not measured.
 
 Neither gap has had an attempt yet.
+
+## Three appends on their way, and slow links
+
+The door was later given `wait`, and producers sent three appends at once. That stopped them on a slow link, where the three share the link and each try's limit allows for one alone.
+Python's producer sent 16 MB through a throttling proxy, in one run each:
+
+| link | one at a time | always three | three after one that went at 8 MiB a second |
+| --- | --- | --- | --- |
+| 2 MB/s | 8.4 s | unknown after 30 s, with none saved | 8.2 s |
+| 1 MB/s | 77 s | the same | not run |
+
+Longer limits would also have slowed the escape from a frozen node, and the third append's deadline would still run while the first two are sent. A link that slows suddenly, with three on their way, can still end a producer as unknown.

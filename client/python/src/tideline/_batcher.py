@@ -4,6 +4,7 @@ import asyncio
 import threading
 from collections import deque
 from dataclasses import dataclass, field
+from time import monotonic
 
 from ._appender import Appender
 from ._errors import Refused
@@ -11,6 +12,8 @@ from ._model import Json
 
 BATCH_BYTES = 4 << 20
 MOST_WAITING, MOST_IN_FLIGHT = 4, 3
+# Appends share the link, and on a slow one three would all run out of time. So they overlap only after one went this fast.
+FAST_BYTES_PER_SECOND = 8 << 20
 
 
 @dataclass(slots=True)
@@ -30,6 +33,7 @@ class Batcher:
         self._lock = threading.Lock()
         self._waiting: deque[Batch] = deque()
         self._offered = 0
+        self._window = 1
         self._sending = sending
         self._failure: BaseException | None = None
         self._sender: asyncio.Task[None] | None = None
@@ -76,26 +80,28 @@ class Batcher:
         self._sender = self._loop.create_task(self._send())
 
     async def _send(self) -> None:
-        flights: deque[tuple[asyncio.Task[Json], int]] = deque()
+        flights: deque[tuple[asyncio.Task[Json], int, float]] = deque()
         try:
             async with self._appender.pipeline() as begin:
                 while True:
-                    while len(flights) < MOST_IN_FLIGHT and (batch := self._take(is_idle=not flights)):
-                        flights.append((begin({"entries": batch.entries}), len(batch.entries)))
+                    while len(flights) < self._window and (batch := self._take(is_idle=not flights)):
+                        due = monotonic() + batch.size / FAST_BYTES_PER_SECOND
+                        flights.append((begin({"entries": batch.entries}), len(batch.entries), due))
                     if not flights:
                         break
                     self._wake()
-                    saving, count = flights.popleft()
+                    saving, count, due = flights.popleft()
                     await saving
                     self.saved += count
+                    self._window = MOST_IN_FLIGHT if monotonic() < due else 1
         except Exception as failure:
             with self._lock:
                 self._failure = failure
         finally:
             self._wake()
-            for later, _ in flights:
+            for later, *_ in flights:
                 later.cancel()
-            await asyncio.gather(*(later for later, _ in flights), return_exceptions=True)
+            await asyncio.gather(*(later for later, *_ in flights), return_exceptions=True)
 
     def _take(self, is_idle: bool) -> Batch | None:
         with self._lock:

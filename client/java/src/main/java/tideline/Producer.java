@@ -14,6 +14,8 @@ public final class Producer implements AutoCloseable {
   private static final int BATCH_BYTES = 4 << 20;
   private static final int MOST_WAITING = 4;
   private static final int MOST_IN_FLIGHT = 3;
+  // Appends share the link, and on a slow one three would all run out of time. So they overlap only after one went this fast.
+  private static final long FAST_NANOS_PER_BYTE = 1_000_000_000 / (8 << 20);
 
   private final Appender appender;
   private final Executor senders;
@@ -22,6 +24,7 @@ public final class Producer implements AutoCloseable {
   private int lastBatchBytes;
   private long offered;
   private long saved;
+  private volatile int window = 1;
   private RuntimeException failure;
 
   /** It is among the sending while it has records on their way, or a failure that nobody has been told of. */
@@ -119,7 +122,8 @@ public final class Producer implements AutoCloseable {
     int justSaved = 0;
     while (true) {
       for (List<NewRecord> batch : takeAfter(justSaved, flights.size())) {
-        flights.add(CompletableFuture.runAsync(pipeline.next(batch), senders).thenApply(done -> batch.size()));
+        long due = System.nanoTime() + FAST_NANOS_PER_BYTE * batch.stream().mapToLong(record -> record.size).sum();
+        flights.add(CompletableFuture.runAsync(pipeline.next(batch), senders).thenApply(done -> noteSaved(batch, due)));
       }
       if (flights.isEmpty()) {
         return;
@@ -128,10 +132,15 @@ public final class Producer implements AutoCloseable {
     }
   }
 
+  private int noteSaved(List<NewRecord> batch, long due) {
+    window = System.nanoTime() - due < 0 ? MOST_IN_FLIGHT : 1;
+    return batch.size();
+  }
+
   private synchronized List<List<NewRecord>> takeAfter(int justSaved, int inFlight) {
     saved += justSaved;
     List<List<NewRecord>> batches = new ArrayList<>();
-    while (inFlight + batches.size() < MOST_IN_FLIGHT && !waiting.isEmpty()) {
+    while (inFlight + batches.size() < window && !waiting.isEmpty()) {
       batches.add(waiting.remove());
     }
     if (inFlight + batches.size() == 0) {
