@@ -1982,3 +1982,16 @@ The five changes under "The audit trail takes indexes" were read by someone else
 | The ledger's settings | They inherit by the command's flag and birth, as the product now does. |
 | `TestDefaultsHoldForTopicsThatHaveNoSettingOfTheirOwn` | Stricter: a configured, a grown and a revived stream must keep their records too. |
 | `TestEveryMessageSurvivesARoundTrip` | A catalog's `WasImplied` is never encoded. |
+## A search by time that begins in a gap
+
+`sim --kafka --seed 3588` failed at 4cadbc05, and the judge was wrong. The batch that first reached the time was at index 301, and the read began at 300. Both had been removed and collected, and a pack keeps one date for such a run.
+So the read began within the same gap, and was given no entry too early. Reads from an offset already had this allowance. A search of the whole log may now begin early only if every entry from there up to and including the right one
+is removed, in a log that has been collected. It may never begin late. Not yet checked by anyone else.
+
+Three earlier changes were checked by someone who did not write them:
+
+| test | verdict |
+| --- | --- |
+| Searches by time after the clocks have leapt | Fair. No start may be later than before. In a run with such a leap the allowance is longer than the run, so it no longer bounds an early start at all, and only `replica`'s test requires that hindsight finds anything. |
+| The judge of `removal-never-rests` | Fair. It adds only batches that the rescued cluster served, beyond those already counted. An entry that is served must now match even if it has expired, which is stricter. |
+| "kill a majority" | As strict. The outage is never shorter, it ends after 20 s more at most, and the audit still demands the refusal. Its counter is global, which holds while that package's tests run one at a time. |

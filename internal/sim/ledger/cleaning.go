@@ -352,11 +352,31 @@ func (c *Cleaning) copiedIn(from, until wire.Position) (bytes int64) {
 func (c *Cleaning) GapStart(stream string, offset wire.Offset, least wire.Index) wire.Offset {
 	p, start := c.ledger.removals.partitions[stream], c.ledger.Start(stream, c.ledger.End())
 	for ; c.HasRebased && p != nil && offset > 0 && int(offset) <= len(p.entries); offset-- {
-		if before := &p.entries[offset-1]; before.Index < least || !before.superseded && before.erasedBy == 0 && before.Offset >= start {
+		if before := &p.entries[offset-1]; before.Index < least || before.isLive(start) {
 			break
 		}
 	}
 	return offset
+}
+
+// isLive takes its partition's start.
+func (e *savedEntry) isLive(start wire.Offset) bool {
+	return !e.superseded && e.erasedBy == 0 && e.Offset >= start
+}
+
+// MayShareAGap reports whether two entries are removed, with all between them. A pack does not keep their dates, so a search of the
+// whole log for the second's may begin at the first.
+func (c *Cleaning) MayShareAGap(first, last wire.Index) bool {
+	var removed wire.Index
+	for _, stream := range slices.Sorted(maps.Keys(c.ledger.removals.partitions)) {
+		start := c.ledger.Start(stream, c.ledger.End())
+		for _, entry := range c.ledger.removals.partitions[stream].entries {
+			if first <= entry.Index && entry.Index <= last && !entry.isLive(start) {
+				removed++
+			}
+		}
+	}
+	return c.HasRebased && removed > 0 && removed-1 == last-first
 }
 
 // WasKept reports whether the log up to a position had not trimmed, erased or deleted an entry, and compaction has not taken it since.

@@ -117,7 +117,8 @@ func (r *read) start(first *wire.Entries) {
 		if len(request.Streams) == 0 {
 			earliest = r.firstBatch(0, int64(request.From)-r.Ledger.Clients.Hindsight)
 		}
-		if right = right && first.From <= r.firstBatch(onTime, 0); first.From < earliest {
+		isInGap := len(request.Streams) == 0 && first.From < earliest && r.Ledger.Cleaning.MayShareAGap(first.From, earliest)
+		if right = right && first.From <= r.firstBatch(onTime, 0); first.From < earliest && !isInGap {
 			// No entry was that late yet, so this must be where the log ended, with all that had been acknowledged.
 			sight(first.From)
 			right = right && first.From >= r.known && first.Next == first.From && (request.Until != 0 || first.From >= first.Until)
