@@ -32,6 +32,7 @@ The memory holds a hash and an index for each key, and is only an upper bound on
 
 **A trap, found by reading.** A long walk can lose its key's record to compaction, for a newer one beyond where the walk began. It would then report no value for a key that always had one.
 So a lookup that had to search reads the new entries once more. `TestALookupThatCompactionOvertakesFindsTheNewerValue` fails without that.
+An independent test found the same in the forward reads, where an older record then passed for the latest. Any of those that meets a removal is now followed by another.
 
 ## Next offsets
 
