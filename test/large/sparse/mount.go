@@ -2,7 +2,7 @@
 // a segment it stores only the pieces of 64 bytes that have something else.
 //
 // Holes in ordinary files are too coarse. An entry has at most 1 MiB and a header that is not zeros, so five copies of 2 TiB would
-// keep over 40 GiB of pages. Here they take about 3. See journal/measurements/the-briefs-sizes.md.
+// keep over 40 GiB of pages. Here they take about 2. See journal/measurements/the-briefs-sizes.md.
 package sparse
 
 import (
