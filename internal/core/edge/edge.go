@@ -322,7 +322,8 @@ func (e *Edge) passOn(r *read, entries wire.Entries) {
 // send moves a read on, and tells its reader if there is anything to tell.
 func (e *Edge) send(r *read, entries *wire.Entries) {
 	entries.ID, entries.From, entries.Until = r.ID, r.told, r.Until
-	isProgress := r.Filter != (wire.Filter{}) // Only the source serves such a read, and it sends nothing needless.
+	// Only the source serves these reads, and it sends nothing needless. One of the whole log is told when it passes the audit trail.
+	isProgress := r.Filter != (wire.Filter{}) || len(r.Streams) == 0
 	if r.next = entries.Next; !r.begun || isProgress || entries.Size() > 0 || len(entries.Removed) > 0 || entries.Done() {
 		r.begun, r.told, r.credit = true, entries.Next, r.credit-int64(entries.Size())
 		e.reply(r.reader.connection, entries)

@@ -221,3 +221,30 @@ func TestARemovalAmongManyUsersSoonReachesAnEdge(t *testing.T) {
 		}
 	}
 }
+
+// A change of users adds an entry that such a read is not sent. Its reader must still be told that it has reached the end.
+func TestAReadOfTheWholeLogPassesTheAuditTrailAtEveryNode(t *testing.T) {
+	t.Parallel()
+	c := newStaffed(t, 3)
+	check(t, c.Wait(5*time.Second))
+	for at, m := range c.Members {
+		change := c.request(wire.ChangeUsers{Put: []*wire.User{{Name: fmt.Sprint("new", at)}}})
+		m.Replies()
+		m.Tell(&wire.ReadRequest{ID: 2, Origin: wire.FromOldest, Until: wire.Forever, Credit: 1 << 20})
+		reached := func() (next wire.Index) {
+			check(t, c.Wait(time.Second))
+			for _, reply := range m.Replies() {
+				if entries, ok := reply.(*wire.Entries); ok && entries.ID == 2 {
+					next = entries.Next
+				}
+			}
+			return next
+		}
+		before := reached()
+		c.Members[0].Submit(change)
+		if after := reached(); after != before+1 {
+			t.Errorf("at node %d the read had reached %d, and was then told of %d", at, before, after)
+		}
+		m.Connect()
+	}
+}

@@ -19,5 +19,5 @@ A soak does not count excuses, so they are known only for the last row. 8 of its
 | ID | seeds | what is known |
 | --- | --- | --- |
 | seeds-11 | `--rescues` 152869141742 at c1db8632; 845258726786 and 207414297830 at 618156e8 | One writer is told of no saved append for 5 s after all is healed, though the log commits. All three have sites 75 ms apart. In the first its appends go through proxies, take 0.5 to 0.8 s, and are saved after their callers gave up. In the second it is told six times that its ID is retired. The third was not traced. |
-| seeds-12 | `--kafka` 207414298437 at 618156e8 | A reader that follows the log stops at one index, beside a sole voter and its relays. Not traced. |
+| seeds-12 | `--kafka` 207414298437 at 618156e8 | **Fixed.** The log ended in an event of the audit trail, and an edge dropped the empty message which tells a reader of the whole log that it has passed one. No entry was withheld. |
 | seeds-13 | 12 with `--kafka`, such as 5335861561 at b2d66cfe and 845258727233 at 618156e8 | A frame lacks an event that the check wants in the audit trail. In the three that were replayed it is `transaction.abort`. Closed: [the check was wrong](../../reviews/the-trail-and-listeners-under-test.md). |
