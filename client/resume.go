@@ -129,7 +129,7 @@ func (c *Client) awaitResumption(ctx context.Context, wait *Wait) error {
 	detail := fmt.Sprintf("%s have elected no leader yet, and each of them must vote. If one is hung, stop it and resume again",
 		wire.NameReplicas(wait.InTouch))
 	if len(unvouched) > 0 {
-		detail += fmt.Sprintf(". The word does not count at %s: out of reach, restarted, out of room, or on a disk that may be a backup",
+		detail += fmt.Sprintf(". The word does not count at %s: out of reach, restarted, out of room, or on a disk that may be a backup or is damaged",
 			wire.NameReplicas(unvouched))
 	}
 	return &Error{Unknown: true, Detail: detail, cause: ctx.Err()}

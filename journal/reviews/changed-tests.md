@@ -1909,7 +1909,7 @@ failed once for want of one. The outage now lasts that second, and then until th
 | `TestAMessageWithAFlippedBitOrCutShortIsRefused` | A catalog may end before its defaults, as one of 0.2.0 does. |
 ## Floor records, and rows on a disk that was exchanged
 
-Not yet checked by anyone else.
+[Checked](#floor-records-rows-and-stalls-checked).
 
 | what | change | verdict |
 | --- | --- | --- |
@@ -1995,3 +1995,11 @@ Three earlier changes were checked by someone who did not write them:
 | Searches by time after the clocks have leapt | Fair. No start may be later than before. In a run with such a leap the allowance is longer than the run, so it no longer bounds an early start at all, and only `replica`'s test requires that hindsight finds anything. |
 | The judge of `removal-never-rests` | Fair. It adds only batches that the rescued cluster served, beyond those already counted. An entry that is served must now match even if it has expired, which is stricter. |
 | "kill a majority" | As strict. The outage is never shorter, it ends after 20 s more at most, and the audit still demands the refusal. Its counter is global, which holds while that package's tests run one at a time. |
+
+## Floor records, rows and stalls, checked
+
+An independent test checked the sections on [floor records](#floor-records-and-rows-on-a-disk-that-was-exchanged) and [stalls](#stalls-that-all-share). Nothing had to be put back.
+
+- The check of rows is looser by exactly the case that no protocol can meet. A replaced disk counts only for a file that it had durably, byte for byte. A leader that adopts a file which no majority ever synced still fails it.
+- `Absence` and `Lapse` replace uses of `Patience` and start from its value, so the scripts run on the times that they had.
+- The rounds that stage records which never landed still hide the damage. The round `gone-records` now has the zeros that they lost.

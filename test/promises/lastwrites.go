@@ -3,9 +3,11 @@ package main
 // Crashes of every replica at the moment when frames are written, and not yet anchored or sealed, for any number of voters.
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
 )
@@ -192,5 +194,46 @@ func isAccused(n *node) bool {
 func requireUnaccused(c *cluster, intact ...*node) {
 	for _, n := range intact {
 		c.probe("P18", !isAccused(n), "the intact disk of node %v was taken for lost at %s", n, seconds(c.now()))
+	}
+}
+
+// goneRecords damages a confirmed append on the one holder that returns, with that disk's floor records, and puts back an old anchor.
+// It starts beside the two that never had the append, so a resume would lose that.
+func goneRecords(c *cluster) {
+	defer c.span("void", 0, "")()
+	const firstSlot, slotsBytes, sectorBytes = 4 * blockBytes, 18 * blockBytes, 512
+	for _, spoilt := range [][]byte{
+		make([]byte, slotsBytes), slices.Repeat([]byte{0xA5}, slotsBytes), make([]byte, slotsBytes-sectorBytes),
+	} {
+		n := c.ranked()
+		victim := n[c.random.IntN(3)]
+		c.kill(n[3], n[4], c.relay())
+		c.clients.hushed.Store(true)
+		c.sleep(1.5, 1.5)
+		c.web().append(n[0], c.newAppend("first-write", 100, "s1"), time.Second) // It begins a seal, so the next is only anchored.
+		last := c.newAppend("last-write", 100, "s1")
+		harm, unsealed := damageTo(last, true)(c, victim), contents(victim.data() + "/manifest")[:firstSlot]
+		if c.web().append(n[0], last, time.Second).Outcome != Saved {
+			panic(unstaged("the last append was not saved"))
+		}
+		c.powerOff(n[:3]...)
+		harm()
+		c.note("the manifest is as before the append: %v", strings.HasPrefix(contents(victim.data()+"/manifest"), unsealed))
+		manifest, err := os.OpenFile(victim.data()+"/manifest", os.O_WRONLY|os.O_SYNC, 0)
+		must(err)
+		_, err = manifest.WriteAt(spoilt, firstSlot)
+		must(errors.Join(err, manifest.Close()))
+
+		back := []*node{victim, n[3], n[4]}
+		unveil := noWitnesses(c, n...)
+		c.clients.hushed.Store(false)
+		c.start(back...)
+		c.await(4*time.Second, back, func(_ *node, s *status) bool { return s.Waiting.Cause != "" || s.Leader != 0 })
+		if tryResume(c, n[4]) {
+			c.await(3*time.Second, back, c.fit)
+		}
+		unveil()
+		c.start(c.everyone()...)
+		c.settle()
 	}
 }

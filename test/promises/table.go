@@ -176,6 +176,8 @@ var rounds = withCollections(withTwins([]*round{
 	{name: "last-writes-four", about: "the same with four voters", play: lastWrites(false), settings: small, markApart: true, founders: 4, light: true},
 	{name: "last-writes-members", about: "the same with three, and power cuts while they are replaced", play: lastWrites(true), settings: retaining, archive: true, markApart: true, founders: 3, light: true},
 	{name: "troubled-anchors", about: "full, failing, slow and damaged anchors, and power cuts while a leader's tail is undone", play: troubledAnchors, settings: small, markApart: true, light: true},
+	{name: "gone-records", about: "the one holder in reach has lost its last write, its floor records and its latest anchor; a resume is tried", play: goneRecords, settings: small, markApart: true, light: true},
+	{name: "stalls", about: "one, three and all replicas keep stalling; a leader returns beside a hung archive", play: stalls, settings: small, archive: true, storeApart: true, light: true},
 	{name: "dormant", about: "Kafka's producers and issued IDs are shelved and woken, through faults and power cuts in checkpoints", play: (*cluster).short, after: dormant, settings: small, tables: littleState},
 	{name: "dormant-files", about: "the same, while a flood of streams pushes those rows to the files", play: (*cluster).short, after: dormantInFiles, settings: retaining, archive: true, tables: littleState},
 	{name: "dormant-groups", about: "groups' offsets are shelved, which takes six minutes, and are woken through faults and a restore", play: (*cluster).short, after: dormantGroups, settings: small + "\nsegment_seconds = 2", archive: true, waits: true},
