@@ -1974,6 +1974,7 @@ The five changes under "The audit trail takes indexes" were read by someone else
 | The simulator's readers of the whole log | Two in three of those that skip nothing must now be told of each event's index. | Stricter. |
 | `TestEachLanguageOutlastsItsToken` | It offers the expired token before the job starts, and not after. | The same assertions. The job shares the token's file, so a read that it began just then was rightly refused, and ended it. |
 | The rounds of test/promises | Where they took the final log's length for its end, they add the trail's. | The same without security. With it, "kept at least all" had become looser by the trail's length. |
+| The judge of reads from a time, in test/promises | If an event is the first to reach the time, a read of the whole log may begin anywhere from there to the first entry that reaches it. | **Looser** there, since it demanded entries that are dated before the time asked for. A read that waited had rightly held back three. None at or after the time may be missed. |
 | The audit of `tideline bench` | An index that the cluster reports as an event's counts as filled. | Any other gap still fails. |
 ## Defaults hold only for topics that were created
 

@@ -493,6 +493,13 @@ func (j *judge) start(r *Read) int {
 		} else if name == "" {
 			at = k
 		}
+		// A read that waits for its time is not sent the event that reaches it, and so still holds back the earlier entries that follow.
+		if name == "" && at < len(j.log) && j.log[at].Stream == trailStream {
+			isEarly := func(s Seen) bool { return s.Stream == trailStream || !s.Bad && j.Appends[s.Append].Stamp < r.From }
+			for at < len(j.log) && isEarly(j.log[at]) && (len(r.Entries) == 0 || at < j.indexOf(r.Entries[0])) {
+				at++
+			}
+		}
 		// It may begin a little sooner: with that entry's Kafka batch, or with an entry whose time the record lacks.
 		if len(r.Entries) > 0 {
 			if first := j.indexOf(r.Entries[0]); first < at {
