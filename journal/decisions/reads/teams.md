@@ -54,7 +54,7 @@ The steady state worked at the first try. Every fault on a capped link then coll
 - **Orphans can be sent their backlogs.** Ten come at once. They now wait 20 ms for each other, and are dealt to together. With the former, and with one relay at a time sent up to a vacancy, the pause was 0.95 s.
 - **The usual window will do for a backlog.** It is seconds of a slow link. Beacons and frames came late, children left, and each new source sent the backlog again. Sixty relays never recovered, and starved the voters' links.
   The window now follows the log's rate. The same run then paused readers for 0.73 s. That change came with those on shunning and vacancies, and they were not timed apart.
-- **Those behind can share a window.** Then none gains on the log. One group now goes at a time.
+- **Those behind can share a window.** Then none gains on the log. One group then went at a time.
 - **A member may shun any passer.** In an overload all are shunned. Now it shuns a third at most, and the source sends only a quarter more for that.
 - **A vacancy should be filled at once.** Every relay that writes saw it, and came.
 - **A newcomer shows the team's key within 80 ms.** On real processes with full links it did not, and was then sent a whole window as of old.
@@ -62,10 +62,9 @@ The steady state worked at the first try. Every fault on a capped link then coll
 
 The scenario `team` was twice staged wrongly before it was first committed to the main line: it handed over before there was a leader, and awaited removal from an archive that had no limit.
 
-## What is not met
+## The collapse on capped links
 
-The bytes are as planned, and the model holds through a frozen or crawling tenth at half of the links' rate. **Real processes with capped links do not reliably hold.**
-After the fixes above they were run only with 30 to 60 relays on four cores of a crowded machine, so starvation cannot be told from design. Every finished audit passed. Two runs were too overloaded to be audited.
+As first built, teams did not hold on real processes with capped links. These runs had 30 to 60 relays on four cores of a crowded machine. Every finished audit passed.
 
 | link, log in MB/s | change | delivery p99 | others' pause when a tenth froze |
 | --- | --- | --- | --- |
@@ -74,9 +73,55 @@ After the fixes above they were run only with 30 to 60 relays on four cores of a
 | 9, 3 | the same | 3.2 s | 1.7 s, and appends timed out |
 | no cap, 3 | the same | 0.32 s, with the busiest relay at 1.30 + 1.68 | 0.73 s |
 
-In each capped run a follower's link was full. A stall of 600 ms sends a relay's children to the followers, and there they stay until the load ends. The likely cause is arithmetic: a group that is behind is a second stream from
-the source, which must outrun the log, so the source needs well over twice the log's rate. The next step is to deal new frames to a late member at once, which costs the source nothing, and to have the other members
-send its backlog from their own caches. Followers should also bound what they give relays, so that commits never wait for that. A run of 1,000 relays in the model did not end in 75 s, so their delay is not measured.
+The model showed the same with no fault at all, once a run lasted more than a few seconds. Counting each source's bytes by their reason found the main cause, which was not the one that had been guessed.
+
+- **Dealing again fed itself.** A passer that is only busy looks late. All that it owed was sent again, which made the next one late. Sources repeated 50 to 100% of the log.
+  Repeats on suspicion are now rationed to a sixteenth of the log. Those for a passer that has gone, or a member that has stood still for an election timeout, are not.
+- **A late member had to overtake the log.** It is now dealt new frames at once and holds them, so its backlog is fixed. Backlogs have a smaller window, and the smallest goes first.
+- **Relays took the leader,** since its idle link answered first. They now give followers 200 ms.
+
+The model, with 40 relays, a log of 3 MB/s and links of 6, where a tenth freeze for 2 s. Single runs, each change on top of the last:
+
+| design | append p99 | others' greatest lag | with no fault |
+| --- | --- | --- | --- |
+| the tree | 481 ms | 4.3 s | 4.2 s |
+| teams as first built | not run with 40; 3.5 s with 60 | 5.3 s with 60 | 3.8 s |
+| new frames to late members | 536 ms | 3.7 s | 2.9 s |
+| less work for passers that others wait for | 350 ms | 2.6 s | 4.9 s |
+| rationed repeats | 321 ms | 1.9 s | 1.3 s |
+| late passers spared, and the leader avoided | 368 ms | 2.7 s | 1.3 s |
+| **the same, without "less work"** | 157 ms | 0.8 s | 0.4 s |
+
+So the feedback was a wrong guess. Frames overtake each other even among equal passers, and it took that noise for slowness: some relays sent 2.2 times the log. It did the same with a threshold of 80 ms.
+Sparing late passers and avoiding the leader showed no gain by themselves. Having level members send a backlog from their caches was not built.
+
+With links of 7.5 MB/s, the others' greatest lag, and the append p99:
+
+| fault, for 2 s | the tree | teams as first built | teams now |
+| --- | --- | --- | --- |
+| a tenth freeze | 0.3 s, 168 ms | 0.3 s, 153 ms | 0.3 s, 79 ms |
+| a tenth crawl | 2.4 s, 565 ms | 0.3 s, 340 ms | 0.6 s, 177 ms |
+| three tenths freeze | 4.1 s, 826 ms | 2.6 s, 601 ms | 0.6 s, 348 ms |
+| a follower freezes | 2.3 s, 402 ms | 2.2 s, 129 ms | 2.0 s, 113 ms |
+
+Real processes on a 32-vCPU VM, with 40 relays, a log of 3 MB/s and a tenth frozen for 4 s. Three runs of each, in turn, with the two caps side by side:
+
+| link in MB/s | design | others' pause | append p99 | delivery p99 |
+| --- | --- | --- | --- | --- |
+| 6 | the tree; its third run did not end in 42 s | 0.24 to 0.36 s | 274 to 343 ms | 415 to 877 ms |
+| 6 | teams now | 0.24 to 0.29 s | 332 to 348 ms | 573 to 647 ms |
+| 9 | the tree | 0.20 to 0.22 s | 132 to 321 ms | 90 to 337 ms |
+| 9 | teams now | 0.15 to 0.24 s | 318 to 322 ms | 137 to 363 ms |
+
+So at that size teams hold, and are no better than the tree, in which few of 40 relays have four children. Teams as first built were not run there.
+
+## What is not met
+
+- Nothing caps the rate that a follower gives relays. Only the bytes in flight are bounded, to a fraction of a second of the log. So relays can still slow appends on a full link.
+- The relays at the top also take the writes, and a source does not know that cost. On links of twice the log the busiest are nearly full with no fault.
+- With a follower frozen on such links, others lagged by 4.3 s, and the append p99 was 408 ms.
+- A follower that has thawed does not say that it is behind, so relays move to its vacant places and lag with it. That is the last row above, in the tree too.
+- A run of 1,000 relays in the model did not end in 75 s, so their delay is not measured.
 
 ## What it costs
 
