@@ -356,8 +356,9 @@ func (s *shelf) putBack(salvage *Salvage, survivors []survivor, wreck Wreck) err
 		if err != nil {
 			return err
 		}
+		_, isAmended := log.Hashes.AmendmentOf(segment)
 		switch hash, isRecorded := recorded[segment]; {
-		case frames == nil || isRecorded && hash != store.HashOfSegment(frames):
+		case frames == nil || isRecorded && !isAmended && hash != store.HashOfSegment(frames):
 			continue
 		case !wreck.mayPutBack(log.History.TermStartBefore((segment + 1).Start()).Cluster):
 			continue // findHoles reports it.

@@ -160,12 +160,15 @@ func (s *shelf) segmentToArchive(salvage *Salvage, survivors []survivor, segment
 	if frames == nil {
 		return nil, false, err
 	}
+	if amended, found := log.Hashes.AmendmentOf(segment); found {
+		frames = asAmended(log, amended, frames)
+		return frames, frames != nil, nil
+	}
 	hash := store.HashOfSegment(frames)
 	if log.Hashes.Covers(segment) {
 		reader := store.ArchiveReader{History: log.History, Hashes: log.Hashes}
-		amended, _ := log.Hashes.AmendmentOf(segment)
 		switch recorded, err := reader.SegmentHash(s.archive, segment); {
-		case err == nil && (recorded == hash || amended.Former == hash):
+		case err == nil && recorded == hash:
 			return frames, true, nil
 		case !errors.Is(err, store.ErrDamaged):
 			return nil, false, err
@@ -179,6 +182,18 @@ func (s *shelf) segmentToArchive(salvage *Salvage, survivors []survivor, segment
 		isShown, err = s.fitsItsNeighbours(log, frames)
 	}
 	return frames, isShown, err
+}
+
+// asAmended blanks a survivor's frames, which may be from before an erasure. It gives none unless they then have the amendment's hash.
+// That is from the latest round, unless its search had yet to end.
+func asAmended(log *state.State, amended wire.Amendment, frames []wire.Frame) []wire.Frame {
+	erasures := &log.Cleaning.Erasures
+	for _, count := range []uint64{erasures.Blanking.Due, erasures.Blanking.Begun} {
+		if blanked, err := erasures.BlanksUpTo(count).ApplyAll(frames); err == nil && store.HashOfSegment(blanked) == amended.Actual {
+			return blanked
+		}
+	}
+	return nil
 }
 
 // fitsItsNeighbours is false if a segment's frames are not linked to a whole object beside them, as after a fork within a term.
