@@ -182,3 +182,26 @@ func TestACopyThatIsRemovedHalfWrittenReplacesNoSegment(t *testing.T) {
 		}
 	}
 }
+
+// The runbook has an operator put a lost object back from a backup. No disk has the segment any more.
+func TestAnObjectThatComesBackFromBeforeAnErasureIsBlankedAgain(t *testing.T) {
+	t.Parallel()
+	c, archive := withValueToBlank(t)
+	c.removeDeadKeeper()
+	backup := map[string][]byte{}
+	for _, name := range archive.Names() {
+		if data := archive.Stored(name, 0, math.MaxInt); bytes.Contains(data, toBlank) {
+			backup[name] = bytes.Clone(data)
+		}
+	}
+	if !c.eraseAndSearch(archive, c.disks[1:]...) {
+		t.Fatal("the log was collected")
+	}
+	for name, data := range backup {
+		check(t, archive.Put(name, data))
+	}
+	_, _ = c.Read(c.Members[1], "s")
+	check(t, c.Wait(10*time.Second))
+	c.expectNowhere(archive)
+	c.expectOnlyTheValueBeside()
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -99,15 +100,37 @@ func (u Upload) RaiseBlankedFence(devices Devices) error {
 	})
 }
 
-// PutBlanked replaces a segment's object, and destroys all else that the store has under its name. An upload that passed before the fence
-// was raised can land until then, so the object is read back once more.
+// PutBlanked raises a segment's fence, and replaces its object.
 func (u Upload) PutBlanked(devices Devices, blanked []wire.Frame) error {
+	if err := u.RaiseBlankedFence(devices); err != nil {
+		return err
+	}
+	return u.replaceObject(devices, blanked)
+}
+
+// BlankAgain mends an object that is whole but from before an erasure, as a backup's is. It leaves the fence alone, which may be newer.
+func (u Upload) BlankAgain(devices Devices) error {
+	var frames []wire.Frame
+	for rest := WholeSegment(u.Segment); rest.From < rest.To; rest.From = frames[len(frames)-1].End() {
+		more, err := UnverifiedArchive(devices.Archive, u.History).Frames(u.History, rest, u.ChunkBytes)
+		if len(more) == 0 {
+			return cmp.Or(err, ErrDamaged)
+		}
+		frames = append(frames, more...)
+	}
+	blanked, err := u.Blanks.ApplyAll(frames)
+	if err != nil {
+		return err
+	}
+	return u.replaceObject(devices, blanked)
+}
+
+// replaceObject also destroys all else that the store has under the name. An upload that passed before the fence
+// was raised can land until then, so the object is read back once more.
+func (u Upload) replaceObject(devices Devices, blanked []wire.Frame) error {
 	segment := object{ArchiveName(u.History, u.Segment), objectOf(blanked)}
 	if amended, _ := u.Hashes.AmendmentOf(u.Segment); amended.Actual != wire.HashOf(blockListOf(segment.content)) {
 		return fmt.Errorf("%s, once blanked, does not match the hash in the log", segment.name)
-	}
-	if err := u.RaiseBlankedFence(devices); err != nil {
-		return err
 	}
 	return u.inOwnArchive(devices, func() error {
 		if err := segment.put(devices.fenced(u.History), u.ChunkBytes); err != nil {

@@ -18,6 +18,8 @@ type blankingLeader struct {
 	told map[wire.NodeID]uint64
 	busy bool
 	*blankingStage
+
+	mendAt time.Duration
 }
 
 // blankingStage is the work of one.
@@ -198,6 +200,24 @@ func (l *blankingLeader) replace(u *Upkeep) {
 		s.wait, s.purging = "the deleted segments to be purged from the archive", u.State.Deleted
 		u.purgeAgain()
 	}
+}
+
+// mend answers a report of damage to a blanked object, which may only be an older one that has come back. Any other damage makes it
+// fail, and is for the replicas that have the segment.
+func (l *blankingLeader) mend(u *Upkeep, segment wire.Segment) {
+	amended, found := u.State.Hashes.AmendmentOf(segment)
+	if !found || !amended.Former.IsZero() || segment < u.State.Deleted || l.busy || !u.config.HasArchive || !u.leadsExpiry() || u.now < l.mendAt {
+		return
+	}
+	upload := u.uploadOf(segment)
+	l.busy = true
+	store.Start(u.Jobs, store.JobArchive, func(devices store.Devices) (struct{}, error) {
+		return struct{}{}, upload.BlankAgain(devices)
+	}, func(_ struct{}, err error) {
+		if l.busy = false; err != nil && u.State.Cleaning.Erasures.IsBlanking() {
+			l.mendAt = u.now + complaintPause*u.config.Retry // The round must have its turn.
+		}
+	})
 }
 
 // visit does a job for some segments at once, and takes the results in order up to the first failure.

@@ -177,6 +177,7 @@ func (u *Upkeep) Receive(envelope *wire.Envelope) {
 	case *wire.Fetched:
 		u.repairer.receiveFetched(envelope.From, body)
 	case *wire.ArchiveOrder:
+		u.blankingLeader.mend(u, body.Segment)
 		u.receiveOrder(envelope.From, body.Segment)
 	case *wire.ArchiveReport:
 		u.receiveReport(envelope.From, body)
