@@ -1956,7 +1956,7 @@ With security, each change of users or topics now adds an entry, which no read o
 
 ## Blanking
 
-2027-01-10. Nobody else has checked these yet. See [the decision](../decisions/removal/an-erasure-that-costs-what-it-erases.md#the-judge).
+2027-01-10. [An independent test](blanking-under-test.md#the-changed-tests) has checked these. See [the decision](../decisions/removal/an-erasure-that-costs-what-it-erases.md#the-judge).
 
 - The ledger's checks that a disk, a message or the archive has a frame byte for byte also take a copy in which only erased records are blanked, once the log has ordered that. A file that is being replaced counts only if both files have the frame.
 - `TestAMessageWithAFlippedBitOrCutShortIsRefused` leaves out the last flag of a `Status`, which the release before does not send.

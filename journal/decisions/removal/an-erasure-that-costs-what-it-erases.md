@@ -70,6 +70,8 @@ An erasure also destroys what its stream had lost before. Those entries have no 
 - The purge that is repeated after an erasure had never run in a log with nothing deleted, so its pause was zero, and the leader listed the archive without rest. The simulator passed that. A test whose jobs take no time hung.
 - A worker whose first pack had lost to another's waited for ever, and a late one could have begun a round over a futile one's hashes. Both were found by reading.
 
+[An independent test](../../reviews/blanking-under-test.md) found four more faults, three of which could lose the entries beside an erased one.
+
 ## The judge
 
 The search of disks and objects for erased values is unchanged. Where the ledger compared a copy with its frame byte for byte, it now also takes one that differs only in records which the log has erased,
