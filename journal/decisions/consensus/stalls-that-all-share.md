@@ -1,6 +1,6 @@
 # Stalls that all share
 
-**Current.** A leader is allowed only the stalls that it shares with a majority, and a replica's own stalls time out none of its elections. That cures stalls-1 and most of stalls-2 in the simulator. It has not been tried on real processes.
+**Current.** A leader is allowed only the stalls that it shares with a majority, and a replica's own stalls time out none of its elections. That cures stalls-1 and most of stalls-2 in the simulator. [Real processes](../../reviews/commits-and-stalls-under-test.md#stalls) did about as well as in 0.2.0.
 
 2027-01-10.
 
