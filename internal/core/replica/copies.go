@@ -10,7 +10,7 @@ import (
 
 // copies decides which nodes get a proxy's copy of a bundle, and so which can be sent frames that only refer to it.
 //
-// In one zone, those are the replicas, and until there are teams the relays that they feed. Across zones a bundle enters each zone once. It enters the
+// In one zone, those are the replicas, and a few relays: see copiedRelays. Across zones a bundle enters each zone once. It enters the
 // leader's as the Forward, and the leader sends whole frames to the one follower beside it. It enters any other by a copy to one
 // follower, which passes it on. Relays then get whole frames from their sources.
 //
@@ -49,7 +49,7 @@ func (c *copies) send(now time.Duration, bundle wire.Bundle) {
 		c.node.SendTo(there[c.turn%len(there)], 0, &wire.BundleCopy{Bundle: bundle, PassOn: len(there) > 1})
 		followers = slices.DeleteFunc(followers, isThere)
 	}
-	if tree.SpansZones() || census.Population() == 0 || tree.HasTeams() {
+	if tree.SpansZones() || len(c.copiedRelays()) == 0 {
 		return
 	}
 	if len(c.gathered) == 0 {
@@ -91,11 +91,17 @@ func (c *copies) sendToRelays(now time.Duration) (wakeAt time.Duration) {
 	return never
 }
 
-// copiedRelays are those that get copies.
+// copiedRelays are those that get copies. While each follower has at most one, that spares the followers' links the log, and costs the
+// nodes that take writes, of which there can be more. Any more relays form teams. See journal/measurements/separate-machines-with-an-archive.md.
 func (c *copies) copiedRelays() []wire.Member {
-	census, _ := c.node.Tree().Census()
+	tree := c.node.Tree()
+	census, _ := tree.Census()
+	relays := census.Count(wire.TopRelayTier) + census.Count(wire.LowerTier)
+	if tree.SpansZones() || tree.HasTeams() && relays >= census.Count(wire.ReplicaTier) {
+		return nil
+	}
 	for _, cohort := range census {
-		if cohort.Tier == wire.TopRelayTier && cohort.Zone == census[0].Zone && !c.node.Tree().SpansZones() && !c.node.Tree().HasTeams() {
+		if cohort.Tier == wire.TopRelayTier && cohort.Zone == census[0].Zone {
 			return cohort.Sample // The replicas come first in a census.
 		}
 	}
