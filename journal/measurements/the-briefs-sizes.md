@@ -29,7 +29,7 @@ The program was 0.2.0's. `fill_mb_s` is 4,000, since one replica would need thre
 | 256 | 211, 170 | 860 | 80 | 270 |
 | 1,024 | 232, 266 | 860 | 80 | 1,050 |
 
-The run had come so far when this was written. Its later steps, which empty a disk, replace a machine and begin retention, had passed only at 4 GiB.
+It was stopped at about 1,090 GiB, after 90 minutes on five shared cores, so **2 TiB was not reached.** Its later steps, which empty a disk, replace a machine and begin retention, had passed only at 4 GiB.
 
 ## 2^32 entries
 

@@ -129,7 +129,8 @@ So at that size teams hold, and are no better than the tree, in which few of 40 
 - A follower that feeds relays sends the log once. Before, it sent references, and each writer's node sent up to 16 more copies.
 - Members believe each other, so a relay that is broken into can forge frames for its team. The key keeps other relays out.
 - A passer sends its nine copies in turn, so a frame of 1 MiB takes 23 ms for each level on a link of 400 MB/s. Cutting frames into pieces would cure that, and was not tried.
-- Copies of bundles to relays, and four places for each, remain for a cluster that has not finalized format 9. They go with that gate.
+- Four places for each remain for a cluster that has not finalized format 9, and go with that gate.
+- On separate machines the followers' links could not afford the log twice, so [copies of bundles are back](../../measurements/separate-machines-with-an-archive.md) while there are fewer relays than replicas.
 
 ## One kind of node without a log
 
