@@ -2004,3 +2004,18 @@ An independent test checked the sections on [floor records](#floor-records-and-r
 - The check of rows is looser by exactly the case that no protocol can meet. A replaced disk counts only for a file that it had durably, byte for byte. A leader that adopts a file which no majority ever synced still fails it.
 - `Absence` and `Lapse` replace uses of `Patience` and start from its value, so the scripts run on the times that they had.
 - The rounds that stage records which never landed still hide the damage. The round `gone-records` now has the zeros that they lost.
+
+## The caller's oversized append, and the search's fingerprint
+
+`caller`'s script `pipeline` required that an entry of 1 MiB and a byte is refused before it takes a number. Since 2f91d28f a topic's `max.message.bytes` may allow such an entry,
+which only the leader knows, so the client rightly sends it. The script now appends 8 MiB and a byte, which no topic takes. Its expected output is unchanged.
+
+The exhaustive search could not hash two new fields, and a third would only have split its states. No bound or rule changed.
+
+| field | now |
+| --- | --- |
+| `Node.EventsOfChange`, a function | It must be nil, as must any later function, since what one captures cannot be hashed. |
+| The pointer from a relay tree's team back to the tree | It is not followed. The tree is still hashed from the node. |
+| `progress.pace` | It is left out. Only its `levelAsOf` is read, which is zero while time stands still. |
+
+Neither change has been checked by anyone else yet.
