@@ -5,8 +5,10 @@ import (
 	"reflect"
 	"slices"
 
+	"tideline/internal/core/base/assert"
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/raft"
+	"tideline/internal/core/relay"
 	"tideline/internal/core/wire"
 )
 
@@ -19,6 +21,7 @@ var irrelevant = []string{
 	"namedWhenHeard", // It matters only once a peer has fallen silent, and time stands still. Even an ignored envelope sets it.
 	"stamps",         // It only grows, and is compared with echoes, of which there are none while time stands still.
 	"compared",       // It only explains why a replica stops.
+	"pace",           // It yields only a time, which is always zero here.
 }
 
 // hasher hashes every other field by reflection, so one that is added to the consensus code is never forgotten here.
@@ -41,7 +44,8 @@ func (h *hasher) relevant(structure reflect.Type) []int {
 	fields, known := h.fields[structure]
 	if !known {
 		for field := range structure.Fields() {
-			if !slices.Contains(irrelevant, field.Name) && (h.hasProofs || field.Name != "Proofs") {
+			pointsBack := field.Type == reflect.TypeFor[*relay.Tree]() && structure != reflect.TypeFor[raft.Node]()
+			if !pointsBack && !slices.Contains(irrelevant, field.Name) && (h.hasProofs || field.Name != "Proofs") {
 				fields = append(fields, field.Index[0])
 			}
 		}
@@ -95,6 +99,9 @@ func (h *hasher) add(value reflect.Value) {
 			h.addText(value.Elem().Type().String())
 			h.add(value.Elem())
 		}
+	case reflect.Func:
+		// What a function has captured cannot be hashed, so states that differ only there would be taken for one.
+		assert.That(value.IsNil(), "the search sets no hook")
 	case reflect.Bool:
 		h.addFlag(value.Bool())
 	case reflect.String:
