@@ -37,6 +37,9 @@ No format changes: the first sector of each block is as it was. A directory whos
 
 A slot or a manifest that goes back whole to an earlier content is a rollback. Beside an old anchor that is a restored machine, as it always was.
 
+**The rule's first version put seeded directories in doubt.** `found --seed` leaves the dead cluster's slots in the manifest's file and drops their salt, so each looked destroyed, and a majority of the new cluster
+could not `resume`. `TestThreeDisksLostNeedAForcedRestart` found it. A cluster's first manifest now counts as a cut, and so is exempt as that of a start is.
+
 ## N71
 
 A disk behind its anchor abstains, while one that is only damaged counts for a log as long as its own was. With sixteen copies, ordinary damage to a record no longer turns the second into the first.

@@ -194,7 +194,9 @@ func removeGenerationFiles(disk Disk, files []generationFile) error {
 }
 
 // createFirst writes a new cluster's first manifest, which no file of an earlier life must contradict.
+// It counts as a cut, so that the floor records of such a life, which had another salt, do not pass for destroyed ones.
 func (m *Manifest) createFirst(disk Disk) error {
+	m.Cut = m.Generation
 	stale, err := findGenerationFiles(disk, 0)
 	if err != nil {
 		return err

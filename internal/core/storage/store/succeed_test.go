@@ -27,3 +27,19 @@ func TestADirectoryThatIsFoundedAgainFromASeedIsLost(t *testing.T) {
 		}
 	}
 }
+
+// The dead cluster's floor records stay in the manifest's file, under a salt that is forgotten.
+func TestASeededDirectoryIsNotInDoubtOverTheDeadClustersFloorRecords(t *testing.T) {
+	r := newAnchoredRig(t)
+	seed, successor := wire.LogID{Term: 3, End: 8 * wire.BlockBytes}, store.Owner{Cluster: owner.Cluster + 1, Node: owner.Node}
+	if err := store.Succeed(r.disk, successor, owner.Cluster, wire.Tip{LogID: seed}, stateAt(seed), 0, false); err != nil {
+		t.Fatal(err)
+	}
+	recovered, err := store.Recover(r.disk, successor, 1, new(notice.Board))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if recovered.Manifest.MayBeOld {
+		t.Error("the directory would count for no resume")
+	}
+}
