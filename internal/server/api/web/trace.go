@@ -21,9 +21,23 @@ func (v *visit) encodeTraced(request *appendRequest) (*wire.AppendRequest, error
 	if err != nil {
 		return nil, err
 	}
-	contents := wire.AppendRequest{Append: wire.Append{Batches: traced.Batches, Rider: traced.Rider}}
-	if refusal := contents.Check(); refusal != nil && refusal.Code == wire.TooLarge {
-		return request.encode(nil)
+	isTooLarge, hasLarge := measure(traced)
+	if !isTooLarge && !hasLarge {
+		return traced, nil
+	}
+	bare, err := request.encode(nil)
+	if err != nil || isTooLarge {
+		return bare, err
+	}
+	if _, hadLarge := measure(bare); !hadLarge { // Only some topics take large entries.
+		return bare, nil
 	}
 	return traced, nil
+}
+
+// measure reports whether an append is over the limits on all appends, and whether it has an entry of over MaxEntryBytes.
+func measure(message *wire.AppendRequest) (isTooLarge, hasLarge bool) {
+	contents := wire.AppendRequest{Append: wire.Append{Batches: message.Batches, Rider: message.Rider}}
+	refusal := contents.Check()
+	return refusal != nil && refusal.Code == wire.TooLarge, contents.HasLarge
 }
