@@ -26,8 +26,10 @@ func (t *recorder) keepsTrail() bool {
 
 // trailBytes is the most that the events of a stretch's first write can take.
 func (t *recorder) trailBytes(w *stretch) int {
-	r := t.router
-	if whole := w.whole(0); whole != nil && r.users.isSecure() {
+	if !t.router.users.isSecure() {
+		return 0
+	}
+	if whole := w.whole(0); whole != nil {
 		return trail.MostBytes(whole)
 	}
 	return 0

@@ -60,11 +60,11 @@ const maxWriteBytes = wire.MaxEncodedAppendBytes + 1<<20
 
 // takeWrite is admit for a write of one of this node's own clients.
 func (r *router) takeWrite(s *session, w stretch) {
-	if refusal := r.formats.refusalOf(w.whole(0)); refusal != nil {
+	whole := w.whole(0)
+	if refusal := r.formats.refusalOf(whole); refusal != nil {
 		r.answer(w, *refusal)
 		return
 	}
-	whole := w.whole(0)
 	if request, isAppend := whole.(*wire.AppendRequest); isAppend && request.ToTopic {
 		s.date(&request.RetryHints)
 		r.fillInSighting(s, request)
