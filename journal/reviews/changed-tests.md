@@ -2019,3 +2019,7 @@ The exhaustive search could not hash two new fields, and a third would only have
 | `progress.pace` | It is left out. Only its `levelAsOf` is read, which is zero while time stands still. |
 
 Neither change has been checked by anyone else yet.
+## Copies to a few relays
+
+`TestEdgesTakeInTheLogOnceBetweenThemAndServeAllOfTheReaders` failed when writers' nodes began to copy bundles to the relays again, [which is meant](../measurements/separate-machines-with-an-archive.md). Its bound of 1.3 copies for each replica, added the same day,
+is now 1.3 for each replica and relay. That is **looser** by those copies. It had 1.07 with three relays.
