@@ -2023,3 +2023,24 @@ Neither change has been checked by anyone else yet.
 
 `TestEdgesTakeInTheLogOnceBetweenThemAndServeAllOfTheReaders` failed when writers' nodes began to copy bundles to the relays again, [which is meant](../measurements/separate-machines-with-an-archive.md). Its bound of 1.3 copies for each replica, added the same day,
 is now 1.3 for each replica and relay. That is **looser** by those copies. It had 1.07 with three relays.
+
+## A handover that the scenario itself prevented
+
+`leftover-beyond-a-torn-tail` failed at seed 5 with "expect 1 to be leader". It drops replica 1's requests for votes for 2 s, and the others' for 1 s. So its next round
+could order a handover to replica 1 while that could not be elected, and passed only if a retry by the client was accepted after the drop had ended.
+At seed 5 two tries lost their elections. The third was refused, since terms had ended and replica 1's latest status to arrive gave a sync time of 31 ms.
+
+The first guess, a regression from fewer acknowledgements or the rules for stalls, was wrong: the failure is older than those.
+
+| version | seeds that fail |
+| --- | --- |
+| 1deff116 | 3 of 1..100 (44, 48, 66), each with a handover refused |
+| 2f7a5a94 | 1 of 1..100 (5), and 2 of 101..300 (174, 226) |
+| 2f7a5a94 with the new scenario | 0 of 1..300 |
+
+Each of the last three handovers now waits 1 s first, which is the most that can be left of the drop. The faults, their lengths, the expectations, their limits and the seeds stay.
+It still catches `no-cut-generation` with the second defence off, in 4 seeds. It no longer retries handovers through lost elections, which was never its subject.
+
+One weakness is left as it is. `HasSlowDisk` goes by a single status, so one slow sync can have a retried handover refused with the words that the disk is too slow. Another replica leads meanwhile.
+
+Nobody else has checked this change yet.
