@@ -1891,7 +1891,7 @@ The excuse for stale reads was not widened, so fresh seeds with mistakes can fai
 ## A majority stays down until Kafka's door has refused
 
 The tests in test/promises require a Kafka refusal, which comes only if a producer that picks nodes at random is refused by a survivor while the majority is down. That lasted one second, and `TestDoctoredHistoriesAreRejected`
-failed once for want of one. The outage now lasts that second, and then until there has been a refusal. In eight runs, two needed 1.4 s. No requirement changed. Not yet checked by anyone else.
+failed once for want of one. The outage now lasts that second, and then until there has been a refusal. In eight runs, two needed 1.4 s. No requirement changed. It was [checked later](#a-search-by-time-that-begins-in-a-gap).
 
 ## The scenarios of deletions on full disks, put back
 
@@ -1899,6 +1899,9 @@ failed once for want of one. The outage now lasts that second, and then until th
 | --- | --- | --- |
 | `deletion-on-full-disks-and-an-election` | It has no memory marks again, and names seed 12. | Stricter. That seed now passes. Seed 85 of 200 does not, and has a marked test. |
 | The two other `deletion-on-full-disks` scenarios | A marked test runs both with the usual three writers. | Stricter. room-2 is not cured, so the light forms stay too, since they catch two planted bugs. |
+
+Independent check: stricter, since the crash is a reboot again and seed 12 runs beside the usual ten. The two marked tests excuse only the append after the deletion, but they record room-2 and room-6 and do not guard against them.
+
 ## Topics' new settings and large records
 
 | test | change |
@@ -1907,6 +1910,11 @@ failed once for want of one. The outage now lasts that second, and then until th
 | `TestATopicKeepsItsSettingsOrRefusesThem`, `TestARefusalNamesTheSetting`, `TestADeletedTopicIsEmptyAndItsOffsetsGoOn` | Four values that are now honoured were replaced with invalid ones of the same settings. |
 | `TestPolicies`, `TestDefaultsThatAreWrittenBackTakeNothingAway` | They name the fields. The described `max.message.bytes`, once set, also admits large records. |
 | `TestAMessageWithAFlippedBitOrCutShortIsRefused` | A catalog may end before its defaults, as one of 0.2.0 does. |
+
+Independent check: fair, and other tests still require that a topic with no such setting refuses an entry of 1 MiB and a byte. The test of messages that are cut short is slightly **looser**: it tries no cut within a catalog's new tail, though it still flips every bit there.
+
+Independent check: `test/previous/passed.txt` has [five exemptions that were checked before](settings-and-large-records-under-test.md#what-held), and later ones, of which those for `WasImplied`, a relay's batches, `Pack`, blanked frames and a bundle's `Source` match the code. The test of the guide for moving from Kafka now skips any block that begins with `tideline`, which today is only the new one for `check-kafka`, so no older step is lost.
+
 ## Floor records, and rows on a disk that was exchanged
 
 [Checked](#floor-records-rows-and-stalls-checked).
@@ -1921,9 +1929,11 @@ failed once for want of one. The outage now lasts that second, and then until th
 | The check that a file of rows is on a majority | A disk that a revert or a twin replaced counts for the files that it had synced, byte for byte. | **Looser,** as it [asked the impossible](../bugs/testing/revert-2-rows-on-a-replaced-disk.md). Any other fault on a disk already counted it for every file. |
 | `TestAFetchHasNoBytesOfATrimmedEntry` | It sends the newest Fetch, which now gives the topic's ID. |
 
+Independent check: the last row, which that check does not mention, is as strict. The same partition is fetched by its ID, with the same assertions.
+
 ## The audit trail takes indexes
 
-With security, each change of users or topics now adds an entry, which no read of the whole log is given. Not yet checked by anyone else.
+With security, each change of users or topics now adds an entry, which no read of the whole log is given.
 
 | test | change | why |
 | --- | --- | --- |
@@ -1933,6 +1943,9 @@ With security, each change of users or topics now adds an entry, which no read o
 | `TestAReaderNoticesThatItsRelayForgesEntries` | Its forger tells the two entries by their offsets, and not their indexes. | The same forgery. |
 | The lint of purity | `base/jsonline` is called and not checked, as `base/compression` is. | It wraps `encoding/json`, and the formatting of a given time. |
 | The promises' probe of P131 | It asks for throttled replicas, which are still refused, in place of `LogAppendTime`. |
+
+Independent check: the first five were [checked before](#the-audit-trail-under-an-independent-test). The probe of P131 is as strict, since it swaps a setting that is now honoured for one that must still be refused.
+
 ## Stalls that all share
 
 | test | change | why |
@@ -1954,6 +1967,10 @@ With security, each change of users or topics now adds an entry, which no read o
 | the forest of package `relay` | Its nodes have the newest format. |
 | drawn plans with three or four relays and no zones | Two in three pin the relays to one source, so that they form a team. `remove` of a relay now retires it, where it was refused. |
 
+Independent check: the bounds on a relay are **looser**, by design: 10 children for 4, 15 peers for 9 and 40 KiB a second for 16, though they are still the same for 10 relays as for 1,000, and the voters' are unchanged. The edges' test is fair, since what edges send to peers has since had [a bound of its own](#copies-to-a-few-relays).
+
+Independent check: the forest is **narrower**, since none of its tests now builds the tree without teams, which a cluster uses until its upgrade is finalized. The drawn plans change no judge, and a third of those concerned keep their former shape.
+
 ## Blanking
 
 2027-01-10. [An independent test](blanking-under-test.md#the-changed-tests) has checked these. See [the decision](../decisions/removal/an-erasure-that-costs-what-it-erases.md#the-judge).
@@ -1964,9 +1981,11 @@ With security, each change of users or topics now adds an entry, which no read o
 - The tests of `replica` and `rescue` run with `BlankedSegments` 0, but for those of blanking and H91's. Many bring a collection about by an erasure, and seven failed when they got none. Others would have passed without reaching what they test.
 | `TestAReadIsToldOfItsProgressWhileItsFilterLeavesAllOut` | Its filter is a shard, and no longer a prefix, since a rare prefix is now answered at once. | As strict. The read still scans the same log, with the same limits. |
 
+Independent check: the last row, which that test does not mention, is as strict. It still demands 4 to 20 messages, at most a second apart, so it would fail if the shard too were answered at once.
+
 ## The audit trail, under an independent test
 
-The five changes under "The audit trail takes indexes" were read by someone else, and are as strict as before. These further ones are not yet checked by anyone else.
+The five changes under "The audit trail takes indexes" were read by someone else, and are as strict as before. These are further ones.
 
 | test | change | why |
 | --- | --- | --- |
@@ -1976,6 +1995,13 @@ The five changes under "The audit trail takes indexes" were read by someone else
 | The rounds of test/promises | Where they took the final log's length for its end, they add the trail's. | The same without security. With it, "kept at least all" had become looser by the trail's length. |
 | The judge of reads from a time, in test/promises | If an event is the first to reach the time, a read of the whole log may begin anywhere from there to the first entry that reaches it. | **Looser** there, since it demanded entries that are dated before the time asked for. A read that waited had rightly held back three. None at or after the time may be missed. |
 | The audit of `tideline bench` | An index that the cluster reports as an event's counts as filled. | Any other gap still fails. |
+
+Independent check: the check of events is rightly changed but **looser**: an optional event is now never demanded, where before one that was recorded with an outcome other than `done` failed. No other test names the events `transaction.abort`, `log.give_up` or `upgrade.finalize`, so their loss would pass.
+
+Independent check: the judge of reads from a time is **looser**, and by more than its reason needs, since it excuses a read that never waited too. It passes over only events and entries that the record dates before the time or not at all, so none known to be due may be missed.
+
+Independent check: the audit of `tideline bench` is **looser** only with security, where it takes the cluster's word that an index is an event's and does not read the trail. The simulator's readers and the rounds are stricter than just before, and the test of tokens has the same assertions.
+
 ## Defaults hold only for topics that were created
 
 | test | change |
@@ -1983,11 +2009,14 @@ The five changes under "The audit trail takes indexes" were read by someone else
 | The ledger's settings | They inherit by the command's flag and birth, as the product now does. |
 | `TestDefaultsHoldForTopicsThatHaveNoSettingOfTheirOwn` | Stricter: a configured, a grown and a revived stream must keep their records too. |
 | `TestEveryMessageSurvivesARoundTrip` | A catalog's `WasImplied` is never encoded. |
+
+Independent check: the test of defaults is stricter, and the round trip is fair, since the flag is still tested in the command that carries it. The ledger is **looser** in that it now asks the product's own `WasCreated`, so it would agree with a wrong flag, which is left to the test of defaults.
+
 ## A search by time that begins in a gap
 
 `sim --kafka --seed 3588` failed at 4cadbc05, and the judge was wrong. The batch that first reached the time was at index 301, and the read began at 300. Both had been removed and collected, and a pack keeps one date for such a run.
 So the read began within the same gap, and was given no entry too early. Reads from an offset already had this allowance. A search of the whole log may now begin early only if every entry from there up to and including the right one
-is removed, in a log that has been collected. It may never begin late. Not yet checked by anyone else.
+is removed, in a log that has been collected. It may never begin late.
 
 Three earlier changes were checked by someone who did not write them:
 
@@ -1996,6 +2025,8 @@ Three earlier changes were checked by someone who did not write them:
 | Searches by time after the clocks have leapt | Fair. No start may be later than before. In a run with such a leap the allowance is longer than the run, so it no longer bounds an early start at all, and only `replica`'s test requires that hindsight finds anything. |
 | The judge of `removal-never-rests` | Fair. It adds only batches that the rescued cluster served, beyond those already counted. An entry that is served must now match even if it has expired, which is stricter. |
 | "kill a majority" | As strict. The outage is never shorter, it ends after 20 s more at most, and the audit still demands the refusal. Its counter is global, which holds while that package's tests run one at a time. |
+
+Independent check: the allowance for a gap is **looser**, and justified: it never admits a later start, nor an earlier one across an entry that is still live. It asks only that some collection has happened, and not that this run of entries was collected, just as the allowance for offsets does.
 
 ## Floor records, rows and stalls, checked
 
@@ -2018,11 +2049,16 @@ The exhaustive search could not hash two new fields, and a third would only have
 | The pointer from a relay tree's team back to the tree | It is not followed. The tree is still hashed from the node. |
 | `progress.pace` | It is left out. Only its `levelAsOf` is read, which is zero while time stands still. |
 
-Neither change has been checked by anyone else yet.
+Independent check: the script is as strict, at the new limit of what is refused by its form, and the Go client's test still requires the refusal of 1 MiB and a byte.
+
+Independent check: the fingerprint is as strict. Only `levelAsOf` is read outside `pace`, and it can only be zero while time stands still; the pointers that are skipped, the uplink's as well as the team's, lead back to the tree that is hashed; and a function that is set stops the search.
+
 ## Copies to a few relays
 
 `TestEdgesTakeInTheLogOnceBetweenThemAndServeAllOfTheReaders` failed when writers' nodes began to copy bundles to the relays again, [which is meant](../measurements/separate-machines-with-an-archive.md). Its bound of 1.3 copies for each replica, added the same day,
 is now 1.3 for each replica and relay. That is **looser** by those copies. It had 1.07 with three relays.
+
+Independent check: **looser**, and by more than those copies, since each relay brings its own 30% of slack: the edges may send 7.8 and 10.4 copies with one and three relays, where they could send 6.5 and do send 6.39 and 8.53. The new copies are intended, but a whole needless copy more would pass, which a bound of 1.15 for each would catch.
 
 ## A handover that the scenario itself prevented
 
@@ -2043,4 +2079,4 @@ It still catches `no-cut-generation` with the second defence off, in 4 seeds. It
 
 One weakness is left as it is. `HasSlowDisk` goes by a single status, so one slow sync can have a retried handover refused with the words that the disk is too slow. Another replica leads meanwhile.
 
-Nobody else has checked this change yet.
+Independent check: as strict for its subject, since the only change is three waits, each before a handover and outside the steps that tear the tail, and nobody can be elected in the first of the drop's two seconds. It is a change of timing after a failure, justified because the plan forbade the election that it expected; it no longer tries a handover through lost elections, and the counts of seeds were not repeated.
