@@ -2058,7 +2058,7 @@ Independent check: the fingerprint is as strict. Only `levelAsOf` is read outsid
 `TestEdgesTakeInTheLogOnceBetweenThemAndServeAllOfTheReaders` failed when writers' nodes began to copy bundles to the relays again, [which is meant](../measurements/separate-machines-with-an-archive.md). Its bound of 1.3 copies for each replica, added the same day,
 is now 1.3 for each replica and relay. That is **looser** by those copies. It had 1.07 with three relays.
 
-Independent check: **looser**, and by more than those copies, since each relay brings its own 30% of slack: the edges may send 7.8 and 10.4 copies with one and three relays, where they could send 6.5 and do send 6.39 and 8.53. The new copies are intended, but a whole needless copy more would pass, which a bound of 1.15 for each would catch.
+Independent check: **looser**, and by more than those copies, since each relay brings its own 30% of slack: the edges may send 7.8 and 10.4 copies with one and three relays, where they could send 6.5 and do send 6.39 and 8.53. The new copies are intended, but a whole needless copy more would pass, which a bound of 1.15 for each would catch. The bound is now that.
 
 ## A handover that the scenario itself prevented
 

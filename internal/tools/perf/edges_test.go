@@ -25,7 +25,7 @@ func checkEdgesShares(t *testing.T, relays int) {
 		in, out = in+edge.InMBPerS-written, out+edge.OutMBPerS-edge.ToPeersMBPerS
 		toPeers += edge.ToPeersMBPerS
 	}
-	within(t, "the copies of the log that the edges send to each replica and relay", toPeers/logMBPerS/float64(5+relays), 0, 1.3)
+	within(t, "the copies of the log that the edges send to each replica and relay", toPeers/logMBPerS/float64(5+relays), 0, 1.15)
 	within(t, "the copies of the log that the edges take in", in/logMBPerS, 0.9, 1.3)
 	within(t, "their share of what is read", out/readMBPerS, 0.9, 1.3)
 }
