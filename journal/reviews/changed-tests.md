@@ -1996,7 +1996,7 @@ The five changes under "The audit trail takes indexes" were read by someone else
 | The judge of reads from a time, in test/promises | If an event is the first to reach the time, a read of the whole log may begin anywhere from there to the first entry that reaches it. | **Looser** there, since it demanded entries that are dated before the time asked for. A read that waited had rightly held back three. None at or after the time may be missed. |
 | The audit of `tideline bench` | An index that the cluster reports as an event's counts as filled. | Any other gap still fails. |
 
-Independent check: the check of events is rightly changed but **looser**: an optional event is now never demanded, where before one that was recorded with an outcome other than `done` failed. No other test names the events `transaction.abort`, `log.give_up` or `upgrade.finalize`, so their loss would pass.
+Independent check: the check of events is rightly changed but **looser**: an optional event is now never demanded, where before one that was recorded with an outcome other than `done` failed. No other test names the events `transaction.abort`, `log.give_up` or `upgrade.finalize`, so their loss would pass. A unit test of `trail` now names them, though not on a running cluster.
 
 Independent check: the judge of reads from a time is **looser**, and by more than its reason needs, since it excuses a read that never waited too. It passes over only events and entries that the record dates before the time or not at all, so none known to be due may be missed.
 

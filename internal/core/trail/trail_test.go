@@ -50,3 +50,19 @@ func TestEventsFitTheRoomThatIsSetAsideForThem(t *testing.T) {
 		}
 	}
 }
+
+// The simulator's ledger cannot demand these events, since their commands are also made unasked.
+func TestAnAbortAGivingUpAndAFinalizingAreRecorded(t *testing.T) {
+	giveUp := &wire.GiveUpRequest{}
+	giveUp.Span.From, giveUp.Span.To = 3, 7
+	for write, want := range map[wire.Write]string{
+		&wire.TopicRequest{Action: wire.EraseStream, Name: "t", Staged: new(wire.StagedSearch)}: "transaction.abort t",
+		giveUp:                           "log.give_up 0+3 to 0+7",
+		&wire.FinalizeRequest{Format: 9}: "upgrade.finalize 9",
+	} {
+		events := OfChange(Author{User: "admin"}, write, nil, wire.Users{})
+		if !Concerns(write) || len(events) != 1 || events[0].Action+" "+events[0].Object != want {
+			t.Errorf("%T concerns the trail: %v, with the events %+v, want %s", write, Concerns(write), events, want)
+		}
+	}
+}
