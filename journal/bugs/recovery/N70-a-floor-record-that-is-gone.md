@@ -60,6 +60,12 @@ P57 has lost its exception for N70, and P64's is much narrower. Three exceptions
 | P67: an entry is acknowledged before an anchor covers it | That is the second way to commit. |
 | P85: a backup of the data and the anchor that lacks the last moment | Only a change of a name outlasts a copy over the files, and no append waits for one. The files are those of a power cut at the time of the backup. |
 
+## Slots that are not cleared
+
+`sim --kafka --seed 427` allocated the slots, found no room to write them, and sealed all the same. The blank slots then passed for destroyed ones. Now only a failed allocation lets a seal go on without them, and a failed write makes it wait for room.
+
+By reading, one case is left (floor-1). A run that has sealed without slots, for lack of room, allocates them later, and stops before they are written. That errs on the safe side. A flag in the manifest that says whether they were cleared would end both cases, but changes its format.
+
 ## Tests
 
 `TestADamagedFrameIsNoticedThoughItsFloorRecordIsGoneAndItsAnchorOld`, `TestADiskIsInDoubtUntilItIsAdmittedOnceAFloorRecordIsDestroyed`, `TestNoPowerCutPutsAnIntactDiskInDoubt` and `TestADamagedDiskKnowsWhatItHeldFromItsAnchorAlone`.

@@ -234,6 +234,26 @@ func TestADiskIsInDoubtUntilItIsAdmittedOnceAFloorRecordIsDestroyed(t *testing.T
 	}
 }
 
+// A file system that copies on write can refuse a write to blocks that it has allocated.
+func TestSlotsThatFindNoRoomToBeClearedPutNoDiskInDoubt(t *testing.T) {
+	r := newHastyRig(t, 1)
+	r.anchor = new(store.Anchor)
+	r.open()
+	wasRefused := false
+	r.disk.Before = func(operation disk.Operation) error {
+		if operation.Verb != disk.Write || operation.Name != "manifest" || operation.Length == wire.BlockBytes {
+			return nil
+		}
+		wasRefused = true
+		return store.ErrNoSpace
+	}
+	r.enterTerm()
+	r.run(r.take(store.JobSeal, sealPause)...)
+	if survey, err := store.TakeSurvey(r.disk.AfterCrash(1)); err != nil || survey.FloorInDoubt || !wasRefused {
+		t.Fatalf("the clearing was refused: %v, which leaves %+v: %v", wasRefused, survey, err)
+	}
+}
+
 func TestNoPowerCutPutsAnIntactDiskInDoubt(t *testing.T) {
 	r := newAnchoredRig(t)
 	r.disk.After = func(disk.Operation) {

@@ -35,11 +35,15 @@ const (
 )
 
 // clearFloorSlots gives every slot a record that says nothing. It comes before a run's first seal, so from then on none is blank.
-func clearFloorSlots(disk Disk, salt uint64) error {
-	if err := disk.Allocate(manifestName, floorOffset(floorSlots)); err != nil {
-		return err
+// A disk that cannot allocate them goes on by seals alone. Once they exist the seal must wait for room, or they would pass for destroyed.
+func clearFloorSlots(disk Disk, salt uint64) (hasSlots bool, _ error) {
+	if err := disk.Allocate(manifestName, floorOffset(floorSlots)); errors.Is(err, ErrNoSpace) {
+		return false, nil
+	} else if err != nil {
+		return false, err
 	}
-	return disk.WriteSynced(manifestName, floorOffset(0), floorRecord{}.copies(floorSlots, salt))
+	err := disk.WriteSynced(manifestName, floorOffset(0), floorRecord{}.copies(floorSlots, salt))
+	return err == nil, err
 }
 
 // usesFloorSlots is false of the manifest that a run starts with, since a power cut may tear the clearing.
