@@ -10,11 +10,17 @@ import (
 func (c *Caller) nextRead(q *queryState, request wire.ReadRequest) *wire.ReadRequest {
 	if q.begun {
 		request.SkipRemoved, request.Since = request.SkipsRemoved(), q.since
-		request.Origin, request.From, request.Until, request.Linearizable = wire.FromIndex, uint64(q.next), q.until, false
+		request.Origin, request.From, request.Until, request.Linearizable = wire.FromIndex, uint64(q.next), q.until, staysLinearizable(&request)
 	}
 	q.credit = max(q.window-q.held, 0)
 	request.ID, request.Credit, request.HearsSeeking = q.id, uint32(q.credit), true
 	return &request
+}
+
+// staysLinearizable is for the later parts of a read. One that names its own end is linearizable for the sake of erasures,
+// which the node that serves a later part may not have applied yet.
+func staysLinearizable(asked *wire.ReadRequest) bool {
+	return asked.Linearizable && asked.Until != 0 && asked.Until != wire.Forever
 }
 
 func (c *Caller) seekingArrived(p *peer, id wire.RequestID) {

@@ -162,6 +162,7 @@ func (r *readSide) openStripe(whole *Call) {
 	until := s.end + min(indexes, q.until-s.end)
 	asked := whole.Request.(*wire.ReadRequest)
 	request := &wire.ReadRequest{Streams: asked.Streams, Addressing: asked.Addressing, Stripe: true, SkipRemoved: asked.SkipsRemoved()}
+	request.Linearizable, request.Until = staysLinearizable(asked), until
 	request.Filter, request.SkipDeleted = asked.Filter, asked.SkipDeleted
 	request.SkipGivenUp, request.FirstStripe = asked.SkipGivenUp, len(s.stripes) == 0
 	call := &Call{Request: request, deadline: Never}

@@ -33,6 +33,9 @@ type pacer struct {
 func (p *pacer) charge(r *read, cost int64, spanned wire.Index) {
 	pace := p.gauge.Pace(strain.Replay)
 	cost, r.uncharged = max(cost, r.uncharged), 0
+	if !r.paced {
+		r.pacedSince = p.now
+	}
 	if r.paced = pace.BytesPerSecond != strain.Unlimited && (r.paced && r.backlogged || p.isFarBehind(r.told)); !r.paced {
 		return
 	}
@@ -52,13 +55,18 @@ func (p *pacer) charge(r *read, cost int64, spanned wire.Index) {
 		least *= archiveSpeedup
 	}
 	bySpeed := min(int64(spanned), least) * perSecond / least
-	if p.convoy.isUnderWay() && (!r.isExpress || p.convoy.isStruggling) { // That is how a crowd gains on the log. All who go alone meanwhile may cost as much as one more scan.
+	if p.convoy.isUnderWay() && (!r.isExpress || p.convoy.isStruggling) && !p.isLeftBehind(r) { // That is how a crowd gains on the log. All who go alone meanwhile may cost as much as one more scan.
 		scanRate := level * p.convoy.meanEntryBytes()
 		bySpeed = max(bySpeed, cost*perSecond/scanRate*reads)
 	}
 	// The turn's own time counts as rest. No rest is so long that a reader would take the node for stalled.
 	longest := p.config.Patience / 2
 	*until = min(max(*until, p.now-longest/8)+time.Duration(min(byCost, bySpeed))*time.Microsecond, p.now+longest)
+}
+
+// isLeftBehind reports whether a read has given way for long enough to convoys that will never reach it. It must gain on the log alone.
+func (p *pacer) isLeftBehind(r *read) bool {
+	return !r.stripe && wire.Index(r.from) < p.convoy.from && p.now-r.pacedSince > 2*p.config.Patience
 }
 
 func (p *pacer) isFarBehind(at wire.Index) bool {

@@ -130,6 +130,7 @@ type read struct {
 	backlogged   bool          // Its last pull did not reach the end of the log.
 	waitingSince time.Duration // When it joined a lane.
 	paced        bool          // See pacer.
+	pacedSince   time.Duration
 	restUntil    time.Duration
 	uncharged    int64 // What its jobs have cost since its last message.
 	usage        usage
