@@ -1,6 +1,6 @@
 # A round of small gains, and the hand-offs that cost nothing
 
-**Current.** Of two dozen changes, each timed alone, six were kept. Within one run they add up to about 0.8 ms of the median and 2 of the p99. **Separate audited runs have not confirmed that, and every goal but that of positions.toml is still missed.** No design with far fewer hand-offs was found.
+**Current.** Of two dozen changes, each timed alone, six were kept. Within one run they add up to about 0.8 ms of the median and 2 of the p99. **[Separate audited runs](beside-release-0-2-0.md) later showed about half a millisecond of the median, and a worse p99 with TLS. Most goals are still missed.** No design with far fewer hand-offs was found.
 
 2027-01-10. It follows [the rest of the wait](the-rest-of-the-wait.md). Waits are p50 / p99 in ms. Five replicas and the load shared a 32-vCPU EPYC VM, with the data on tmpfs and `--sync-ms 2`.
 
