@@ -183,3 +183,23 @@ func TestAHeavyReadTriesANodeThatStaysSlowEverLessOften(t *testing.T) {
 		t.Errorf("it was held up %d times", hiccups)
 	}
 }
+
+// A stripe may go to a node that has not applied an erasure which came before the read.
+func TestTheStripesOfABoundedLinearizableReadAreLinearizable(t *testing.T) {
+	for until, want := range map[wire.Index]bool{wire.Forever: false, wire.Forever - 1: true} {
+		r := newHeavyReader(time.Millisecond, 200e6, 0)
+		asked, stripes := r.call.Request.(*wire.ReadRequest), 0
+		asked.Linearizable, asked.Until = true, until
+		r.sent = func(send Send) {
+			if request, isRead := send.Message.(*wire.ReadRequest); isRead && request.Stripe {
+				if stripes++; request.Linearizable != want {
+					t.Fatalf("a read until %d asks for %+v", until, request)
+				}
+			}
+			r.serve(send)
+		}
+		if r.run(time.Second); stripes < 2 {
+			t.Errorf("a read until %d asked for %d stripes", until, stripes)
+		}
+	}
+}
